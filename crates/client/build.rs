@@ -23,7 +23,13 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut builder = tonic_prost_build::configure()
         .bytes(".")
         .btree_map(".")
-        .extern_path(".epochkv.v1.RequestBatch", "crate::proto::RequestBatch");
+        .extern_path(".epochkv.v1.RequestBatch", "crate::proto::RequestBatch")
+        .extern_path(".epochkv.v1.TransactionRequest", "crate::proto::TransactionRequest")
+        .extern_path(".epochkv.v1.CreateHold", "crate::proto::CreateHold")
+        // These would enlarge every single-key request or response.
+        .boxed(".epochkv.v1.Request.operation.put_expiring")
+        .boxed(".epochkv.v1.TransactionOperation.kind.put_expiring")
+        .boxed(".epochkv.v1.WriteResponse.transaction");
     for (message, content) in DOCUMENTS {
         let document = format!("crate::proto::Document<{content}>");
         builder = builder.extern_path(format!(".epochkv.v1.{message}"), document);

@@ -1,7 +1,6 @@
 //! The data client.
 
 use std::{
-    future::IntoFuture,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -12,15 +11,20 @@ use std::{
 use bytes::Bytes;
 use epochkv_api::KeyInterval;
 use epochkv_kv::{
-    Command, Condition, GENERATED_LIFETIME_S, Operation, ReadResult, Scan, ScanEntry, ScanPage,
-    WriteResult, WriteStatus,
+    Command, Condition, Deadline, Expiry, ExpiryCondition, Hold, HoldAction, HoldLeg, HoldRequest,
+    HoldResult, LifetimeOperation, Operation, OperationResult, ReadResult, Scan, ScanEntry,
+    ScanPage, Transaction, WriteResult,
 };
-use futures::{Stream, future::BoxFuture};
+use futures::Stream;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     ClientOptions, Completion, CompletionSink, Error, Refusal, RefusalReason, Reply, Request,
     Submission,
+    builders::{
+        HoldBuilder, RequestBuilder, TransactionBuilder, WriteBuilder, convert_to_ms,
+        create_reservation,
+    },
     dispatcher::{Dispatcher, Input, Recipient},
     request_clock::RequestClock,
 };
@@ -99,11 +103,119 @@ impl Client {
     /// Subtracts `amount` from a counter. The status is `NotFound` if the key is absent, and
     /// `OutOfBounds` if less than `amount` remains.
     pub fn reserve(&self, key: impl Into<Bytes>, amount: u32) -> WriteBuilder<'_> {
-        let delta = -i64::from(amount);
-        self.write(key, Operation::Add { delta, min: Some(0), max: None, if_present: true })
+        self.write(key, create_reservation(amount))
     }
 
-    /// Returns the stored result of `request_id`, or else cancels it and gives `Cancelled`.
+    /// Makes a present key expire after `ttl`, or never. [`ReadResult::lifetime`] has the time that remains.
+    pub fn set_ttl(&self, key: impl Into<Bytes>, ttl: Option<Duration>) -> WriteBuilder<'_> {
+        let expiry = ttl.map_or(Expiry::Never, |ttl| Expiry::from_ttl_ms(convert_to_ms(ttl)));
+        let (condition, returns_previous) = (ExpiryCondition::Always, false);
+        self.write(key, LifetimeOperation::SetExpiry { expiry, condition, returns_previous }.into())
+    }
+
+    /// Stores `value`, and deletes it after `ttl`. [`Self::write`] takes a [`LifetimeOperation::Put`] with a condition.
+    pub fn put_expiring(
+        &self,
+        key: impl Into<Bytes>,
+        value: impl Into<Bytes>,
+        ttl: Duration,
+    ) -> WriteBuilder<'_> {
+        let (value, expiry) = (value.into(), Expiry::from_ttl_ms(convert_to_ms(ttl)));
+        let (condition, returns_previous) = (Condition::Always, false);
+        self.write(
+            key,
+            LifetimeOperation::Put { value, condition, returns_previous, expiry }.into(),
+        )
+    }
+
+    /// Starts a transaction without operations. The builder adds them.
+    pub fn transact(&self) -> TransactionBuilder<'_> {
+        let transaction =
+            Transaction { request_id: Bytes::new(), operations: Vec::new(), returns_values: false };
+        RequestBuilder::new(self, transaction)
+    }
+
+    /// Subtracts each amount from its counter, or none of them.
+    pub fn reserve_all<K: Into<Bytes>>(
+        &self,
+        legs: impl IntoIterator<Item = (K, u32)>,
+    ) -> TransactionBuilder<'_> {
+        legs.into_iter()
+            .fold(self.transact(), |builder, (key, amount)| builder.reserve(key, amount))
+    }
+
+    /// Reads up to 128 keys, and sees each transaction on all of them or on none. The results have no deadlines.
+    pub async fn get_many<K: Into<Bytes>>(
+        &self,
+        keys: impl IntoIterator<Item = K>,
+    ) -> Result<Vec<ReadResult>, Error> {
+        let result = keys.into_iter().fold(self.transact(), TransactionBuilder::get).await?;
+        let convert = |result| match result {
+            OperationResult::Exact(exact) => {
+                Ok(ReadResult::new(exact.previous_value, exact.version))
+            }
+            _ => Err(Refusal::new(RefusalReason::Unavailable, "the reply has no value").into()),
+        };
+        result.operations.into_iter().map(convert).collect()
+    }
+
+    /// Takes each amount from its counter, or none of them, and returns them after `ttl` unless the hold is confirmed.
+    /// `hold_id` is the request ID, such as one from [`Self::create_request_id`].
+    pub async fn create_hold<K: Into<Bytes>>(
+        &self,
+        key: impl Into<Bytes>,
+        hold_id: impl Into<Bytes>,
+        legs: impl IntoIterator<Item = (K, u32)>,
+        ttl: Duration,
+    ) -> Result<HoldResult, Error> {
+        let legs =
+            legs.into_iter().map(|(key, amount)| HoldLeg { key: key.into(), amount }).collect();
+        let action = HoldAction::Create { legs, ttl_ms: convert_to_ms(ttl) };
+        self.start_hold_request(key, action).with_request_id(hold_id).await
+    }
+
+    /// Ends a hold, and keeps its units taken. [`TransactionBuilder::confirm_hold`] does so together with other writes.
+    pub fn confirm_hold(
+        &self,
+        key: impl Into<Bytes>,
+        hold_id: impl Into<Bytes>,
+    ) -> HoldBuilder<'_> {
+        self.start_hold_request(key, HoldAction::Confirm { hold_id: hold_id.into() })
+    }
+
+    /// Ends a hold, and returns its units.
+    pub fn release_hold(
+        &self,
+        key: impl Into<Bytes>,
+        hold_id: impl Into<Bytes>,
+    ) -> HoldBuilder<'_> {
+        self.start_hold_request(key, HoldAction::Release { hold_id: hold_id.into() })
+    }
+
+    /// Makes a hold last for at least `ttl` from now.
+    pub fn extend_hold(
+        &self,
+        key: impl Into<Bytes>,
+        hold_id: impl Into<Bytes>,
+        ttl: Duration,
+    ) -> HoldBuilder<'_> {
+        self.start_hold_request(
+            key,
+            HoldAction::Extend { hold_id: hold_id.into(), ttl_ms: convert_to_ms(ttl) },
+        )
+    }
+
+    /// Returns the hold that `key` is, and its deadline.
+    pub async fn get_hold(&self, key: impl Into<Bytes>) -> Result<Option<(Hold, Deadline)>, Error> {
+        Ok(self.start_hold_request(key, HoldAction::Show).await?.hold)
+    }
+
+    fn start_hold_request(&self, key: impl Into<Bytes>, action: HoldAction) -> HoldBuilder<'_> {
+        RequestBuilder::new(self, HoldRequest { key: key.into(), request_id: Bytes::new(), action })
+    }
+
+    /// Returns the stored result of `request_id`, or else cancels it and gives `Cancelled`. For a transaction, `key` is any
+    /// of its keys, and an abort gives `ConditionFailed`; [`Reply::ResolvedTransaction`] has more.
     pub async fn resolve(
         &self,
         key: impl Into<Bytes>,
@@ -114,7 +226,8 @@ impl Client {
 
     /// Executes any write.
     pub fn write(&self, key: impl Into<Bytes>, operation: Operation) -> WriteBuilder<'_> {
-        WriteBuilder { client: self, key: key.into(), request_id: None, operation }
+        let command = Command { key: key.into(), request_id: Bytes::new(), operation };
+        RequestBuilder::new(self, command)
     }
 
     /// Reads one page. A `limit` of 0 selects the default page size.
@@ -159,10 +272,7 @@ impl Client {
         elapsed: Duration,
     ) -> Result<Reply, Error> {
         request.assign_request_id(self.clock.get_time_ms());
-        let request_id = match &request {
-            Request::Write(command) => Some(command.request_id.clone()),
-            _ => None,
-        };
+        let request_id = request.find_request_id().cloned();
         let (sender, receiver) = oneshot::channel();
         self.admit_requests(1)?;
         // If the dispatcher is gone, this drops `sender`, which the receiver reports.
@@ -211,47 +321,4 @@ impl Client {
 
 fn create_shutdown_refusal() -> Refusal {
     Refusal::new(RefusalReason::Unavailable, "the client's runtime has shut down")
-}
-
-/// A write that starts when it is awaited.
-#[must_use = "a write starts only when it is awaited"]
-pub struct WriteBuilder<'a> {
-    client: &'a Client,
-    key: Bytes,
-    request_id: Option<Bytes>,
-    operation: Operation,
-}
-
-impl WriteBuilder<'_> {
-    /// Uses `request_id` instead of a new ID, so that the caller can repeat or resolve the write.
-    pub fn with_request_id(self, request_id: impl Into<Bytes>) -> Self {
-        Self { request_id: Some(request_id.into()), ..self }
-    }
-}
-
-impl<'a> IntoFuture for WriteBuilder<'a> {
-    type Output = Result<WriteResult, Error>;
-    type IntoFuture = BoxFuture<'a, Self::Output>;
-
-    fn into_future(self) -> Self::IntoFuture {
-        let Self { client, key, request_id, operation } = self;
-        Box::pin(async move {
-            if request_id.as_ref().is_some_and(Bytes::is_empty) {
-                return Err(Refusal::invalid("request_id is empty").into());
-            }
-            let is_resolve = operation == Operation::Resolve;
-            let request_id = request_id
-                .or_else(|| (!is_resolve).then(|| client.create_request_id(GENERATED_LIFETIME_S)))
-                .unwrap_or_default();
-            let command = Command { key, request_id: request_id.clone(), operation };
-            match client.execute(Request::Write(command)).await? {
-                Reply::Write(result) => match result.status {
-                    WriteStatus::IdExpired => Err(Error::IdExpired { request_id }),
-                    WriteStatus::IdMismatch => Err(Error::IdMismatch { request_id }),
-                    _ => Ok(result),
-                },
-                _ => unreachable!("the dispatcher checks the reply's variant"),
-            }
-        })
-    }
 }

@@ -116,6 +116,12 @@ impl Refusal {
     }
 }
 
+impl From<epochkv_kv::InvalidCommand> for Refusal {
+    fn from(error: epochkv_kv::InvalidCommand) -> Self {
+        Self::invalid(error.to_string())
+    }
+}
+
 impl From<epochkv_api::Refusal> for Refusal {
     fn from(refusal: epochkv_api::Refusal) -> Self {
         let reason = match refusal {

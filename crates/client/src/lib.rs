@@ -17,6 +17,7 @@
 //! ```
 
 mod admin;
+mod builders;
 mod client;
 mod cluster_file;
 mod cluster_identity;
@@ -33,7 +34,8 @@ mod scan;
 mod transport;
 
 pub use admin::AdminClient;
-pub use client::{Client, WriteBuilder};
+pub use builders::{HoldBuilder, RequestBuilder, TransactionBuilder, WriteBuilder, convert_to_ms};
+pub use client::Client;
 pub use cluster_file::{ClusterFile, ClusterNode};
 pub use diagnosis::{
     Diagnosis, RangeHealth, ReplicaObservation, describe_ranges, find_blocked_drains,
@@ -41,7 +43,10 @@ pub use diagnosis::{
 };
 pub use epochkv_api::RecentLatency;
 pub use epochkv_kv::{
-    Command, Condition, Operation, ReadResult, Scan, ScanEntry, ScanPage, WriteResult, WriteStatus,
+    Command, Condition, Deadline, Expiry, ExpiryCondition, Hold, HoldAction, HoldLeg, HoldRequest,
+    HoldResult, Lifetime, LifetimeOperation, Operation, OperationResult, ReadResult, Scan,
+    ScanEntry, ScanPage, Transaction, TransactionOperation, TransactionResult, TransactionStatus,
+    WriteResult, WriteStatus,
 };
 pub use error::{Error, Refusal, RefusalReason};
 pub use node_client::{BackupStream, NodeClient};

@@ -3,7 +3,10 @@
 use std::time::{Instant, SystemTime};
 
 use bytes::Bytes;
-use epochkv_kv::{Command, Operation, ReadResult, Scan, ScanPage, WriteResult};
+use epochkv_kv::{
+    Command, HoldAction, HoldRequest, HoldResult, InvalidCommand, Operation, ReadResult, Scan,
+    ScanPage, Transaction, TransactionResult, WriteResult,
+};
 use tokio::sync::mpsc;
 
 use crate::{Error, Refusal};
@@ -28,15 +31,25 @@ pub enum Request {
     Write(Command),
     /// Reads one page.
     Scan(Scan),
+    /// Executes operations on any keys, all or none. If it writes and `request_id` is empty, the client makes one.
+    Transaction(Transaction),
+    /// Changes or reads a hold. If `request_id` is empty, the client makes one, except for a new hold, whose ID that is.
+    Hold(HoldRequest),
 }
 
 impl Request {
-    /// Returns the key that determines the route.
-    pub(crate) fn get_key(&self) -> &Bytes {
+    /// Returns the key that determines the route. `sequence` selects among a transaction's keys, so that the replicas of
+    /// a hot key are not the origins of all its transactions.
+    pub(crate) fn get_key(&self, sequence: usize) -> &Bytes {
+        static NO_KEY: Bytes = Bytes::new();
         match self {
-            Self::Get(key) => key,
-            Self::Write(command) => &command.key,
+            Self::Get(key)
+            | Self::Write(Command { key, .. })
+            | Self::Hold(HoldRequest { key, .. }) => key,
             Self::Scan(scan) => &scan.start,
+            Self::Transaction(Transaction { operations, .. }) => sequence
+                .checked_rem(operations.len())
+                .map_or(&NO_KEY, |index| &operations[index].key),
         }
     }
 
@@ -44,16 +57,62 @@ impl Request {
         matches!(self, Self::Write(Command { operation: Operation::Resolve, .. }))
     }
 
-    /// Gives a write without a request ID a new one, and returns it. A resolve never gets one.
-    pub fn assign_request_id(&mut self, unix_ms: u64) -> Option<&Bytes> {
+    /// Checks the limits that need no state of the cluster. A node checks those of a scan.
+    pub fn validate_arguments(&self) -> Result<(), InvalidCommand> {
         match self {
-            Self::Write(Command { request_id, operation, .. })
-                if request_id.is_empty() && !matches!(operation, Operation::Resolve) =>
-            {
-                *request_id = epochkv_kv::format_request_id(unix_ms, rand::random());
-                Some(request_id)
+            Self::Get(key) => epochkv_kv::validate_key(key),
+            Self::Write(command) => command.validate_arguments(),
+            Self::Transaction(transaction) => transaction.validate_arguments(),
+            Self::Hold(request) => request.validate_arguments(),
+            Self::Scan(_) => Ok(()),
+        }
+    }
+
+    /// Returns the request ID of a request that can have an effect.
+    pub fn find_request_id(&self) -> Option<&Bytes> {
+        match self {
+            Self::Write(command) => Some(&command.request_id),
+            Self::Transaction(transaction) if !transaction.is_read_only() => {
+                Some(&transaction.request_id)
             }
+            Self::Hold(request) if request.action != HoldAction::Show => Some(&request.request_id),
             _ => None,
+        }
+    }
+
+    /// Returns the field that [`Self::find_request_id`] reads.
+    pub fn find_request_id_mut(&mut self) -> Option<&mut Bytes> {
+        self.find_request_id()?;
+        match self {
+            Self::Write(Command { request_id, .. })
+            | Self::Transaction(Transaction { request_id, .. })
+            | Self::Hold(HoldRequest { request_id, .. }) => Some(request_id),
+            Self::Get(_) | Self::Scan(_) => None,
+        }
+    }
+
+    /// Gives a write without a request ID a new one, and returns it. A resolve and a new hold never get one.
+    pub fn assign_request_id(&mut self, unix_ms: u64) -> Option<&Bytes> {
+        let is_new_hold =
+            matches!(self, Self::Hold(HoldRequest { action: HoldAction::Create { .. }, .. }));
+        if is_new_hold || self.is_resolve() {
+            return None;
+        }
+        let request_id = self.find_request_id_mut().filter(|request_id| request_id.is_empty())?;
+        *request_id = epochkv_kv::format_request_id(unix_ms, rand::random());
+        Some(request_id)
+    }
+
+    /// Returns whether `reply` has a variant that can answer this request.
+    pub(crate) fn matches_reply(&self, reply: &Reply) -> bool {
+        match (self, reply) {
+            (Self::Get(_), Reply::Get(_))
+            | (Self::Write(_), Reply::Write(_))
+            | (Self::Scan(_), Reply::Scan(_))
+            | (Self::Transaction(_), Reply::Transaction(_))
+            | (Self::Hold(_), Reply::Hold(_)) => true,
+            (_, Reply::ResolvedTransaction(..)) => self.is_resolve(),
+            _ => false,
         }
     }
 }
@@ -61,12 +120,32 @@ impl Request {
 /// The result of a [`Request`] of the same variant.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// The state of the key.
+    /// The state of the key. The `ttl_ms` of its deadline is the time that remains.
     Get(ReadResult),
     /// The result of the write. A failed condition is a result.
     Write(WriteResult),
     /// The page.
     Scan(ScanPage),
+    /// The result of the transaction. An abort is a result.
+    Transaction(TransactionResult),
+    /// The result of the request on a hold.
+    Hold(HoldResult),
+    /// Answers the resolve of a transaction. The first field has the key's version, and the status `Applied`, or
+    /// `ConditionFailed` after an abort. The second has the results of the operations on that key.
+    ResolvedTransaction(WriteResult, TransactionResult),
+}
+
+impl From<WriteResult> for Reply {
+    /// Converts the store's result of a write, and decodes the record of a transaction.
+    fn from(result: WriteResult) -> Self {
+        match TransactionResult::from_resolved_part(&result) {
+            Some(transaction) => {
+                let summary = WriteResult { counter: None, previous_value: None, ..result };
+                Self::ResolvedTransaction(summary, transaction)
+            }
+            None => Self::Write(result),
+        }
+    }
 }
 
 /// One request of [`crate::Client::submit`].

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use epochkv_client::proto::{OperationResult, request::Operation};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_node::{Response, SMALL_PAYLOAD_BYTES};
 use epochkv_runtime::{Awaited, Charge, ClientMemory};
@@ -16,6 +17,14 @@ use parking_lot::Mutex;
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// What an open call counts for: its task, its headers and tonic's two buffers.
 const CALL_OVERHEAD: usize = 20 << 10;
+
+/// What one operation of a transaction, or one leg of a hold, counts for beside its keys and values.
+pub const ELEMENT_OVERHEAD: usize = 512;
+
+/// Returns what the operations or legs of a request count for.
+pub fn get_element_size(operation: &Operation) -> usize {
+    operation.get_element_count() * ELEMENT_OVERHEAD
+}
 
 /// A total that is the sum of its [`Reservation`]s.
 #[derive(Clone, Default)]
@@ -82,7 +91,15 @@ pub fn fit_response(response: Response, memory: &ClientMemory) -> (Response, usi
     let size = response.get_size();
     let fits = size <= SMALL_PAYLOAD_BYTES
         || (memory.get_transfer_bytes() < MAX_UNSENT_BYTES && memory.request_room(size));
-    if fits { (response, size) } else { (response.into_discarded(), 0) }
+    match &response {
+        _ if !fits => (response.into_discarded(), 0),
+        // These take the place of the request's larger charge, so they always fit.
+        Response::Transaction(result) => {
+            let result_size = result.operations.len() * size_of::<OperationResult>();
+            (response, size + result_size)
+        }
+        _ => (response, size),
+    }
 }
 
 /// Returns the refusal of something for which the connection has no room.
@@ -120,6 +137,15 @@ impl CallMemory {
         let mut charge = self.charge.lock();
         let size = charge.get_size().max(self.base_size + size);
         charge.set_size(size);
+    }
+
+    /// Covers the decoded operations or legs of the request.
+    pub fn charge_elements(&self, size: usize) -> Result<(), Refusal> {
+        if size > 0 && !self.client.request_room(size) {
+            return Err(create_memory_refusal(size));
+        }
+        self.charge.lock().increase(size);
+        Ok(())
     }
 
     /// Notes that the request has been received whole, and waits for the node.

@@ -9,7 +9,7 @@ use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::access::Gate;
-use super::budget::{CallMemory, fit_response};
+use super::budget::{CallMemory, fit_response, get_element_size};
 use super::deadline::{CallDeadline, create_deadline_refusal};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request, scan_ranges};
 
@@ -30,6 +30,7 @@ impl DataService {
         let deadline = request.extensions().get::<CallDeadline>().copied().unwrap_or_default();
         let call = CallMemory::from_request(&request);
         let operation = into_operation(request.into_inner());
+        call.charge_elements(get_element_size(&operation))?;
         let PreparedRequest { request, generated_id } = prepare_request(
             Some(operation),
             role,
@@ -55,7 +56,7 @@ impl DataService {
         };
         let (response, size) = fit_response(response, &call.client);
         call.record_response(size);
-        let result = select_result(encode_outcome(response, generated_id));
+        let result = select_result(encode_outcome(response, generated_id, node));
         Ok(Response::new(result.map_err(convert_failure)?))
     }
 }
@@ -110,6 +111,29 @@ impl KeyValue for DataService {
 
     async fn add(&self, request: Request<proto::AddRequest>) -> WriteResult {
         self.execute_unary(request, Operation::Add, select_result!(Write)).await
+    }
+
+    async fn put_expiring(&self, request: Request<proto::PutExpiringRequest>) -> WriteResult {
+        let into_operation = |put| Operation::PutExpiring(Box::new(put));
+        self.execute_unary(request, into_operation, select_result!(Write)).await
+    }
+
+    async fn set_expiry(&self, request: Request<proto::SetExpiryRequest>) -> WriteResult {
+        self.execute_unary(request, Operation::SetExpiry, select_result!(Write)).await
+    }
+
+    async fn transact(
+        &self,
+        request: Request<proto::TransactionRequest>,
+    ) -> Result<Response<proto::TransactionResponse>, Status> {
+        self.execute_unary(request, Operation::Transaction, select_result!(Transaction)).await
+    }
+
+    async fn hold(
+        &self,
+        request: Request<proto::HoldRequest>,
+    ) -> Result<Response<proto::HoldResponse>, Status> {
+        self.execute_unary(request, Operation::Hold, select_result!(Hold)).await
     }
 
     async fn resolve(&self, request: Request<proto::ResolveRequest>) -> WriteResult {

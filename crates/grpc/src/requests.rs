@@ -6,7 +6,7 @@ use bytes::Bytes;
 use epochkv_client::proto::{self, request::Operation, response::Outcome};
 use epochkv_client::{Refusal, Reply};
 use epochkv_frontend::read_ahead::skip_empty_ranges;
-use epochkv_kv::{InvalidCommand, MAX_KEY_SIZE, Scan, ScanPage};
+use epochkv_kv::{Deadline, Lifetime, MAX_KEY_SIZE, ReadResult, Scan, ScanPage};
 use epochkv_node::{Request, Response};
 use epochkv_platform::Role;
 use epochkv_runtime::{Awaited, ClientMemory, NodeHandle};
@@ -31,32 +31,25 @@ pub fn prepare_request(
     requires_request_ids: bool,
 ) -> Result<PreparedRequest, Refusal> {
     let operation = operation.ok_or_else(|| Refusal::invalid("operation is not set"))?;
-    role.require_role(match operation {
-        Operation::Get(_) | Operation::Scan(_) => Role::Read,
-        Operation::Put(_) | Operation::Delete(_) | Operation::Add(_) | Operation::Resolve(_) => {
-            Role::Write
-        }
-        Operation::Restore(_) => Role::Admin,
-    })?;
     // A restore is idempotent without an ID.
     let is_restore = matches!(operation, Operation::Restore(_));
+    if is_restore {
+        role.require_role(Role::Admin)?;
+    }
     let mut request = epochkv_client::Request::try_from(operation)?;
+    role.require_role(request.find_request_id().map_or(Role::Read, |_| Role::Write))?;
     let generated_id = request.assign_request_id(unix_ms).cloned().unwrap_or_default();
     if requires_request_ids && !generated_id.is_empty() && !is_restore {
         return Err(Refusal::invalid(
             "request_id is empty, and the node has require_request_ids set",
         ));
     }
-    let refuse = |error: InvalidCommand| Refusal::invalid(error.to_string());
+    request.validate_arguments()?;
     let request = match request {
-        epochkv_client::Request::Get(key) => {
-            epochkv_kv::validate_key(&key).map_err(refuse)?;
-            Request::Get(key)
-        }
-        epochkv_client::Request::Write(command) => {
-            command.validate_arguments().map_err(refuse)?;
-            Request::Write(command)
-        }
+        epochkv_client::Request::Get(key) => Request::Get(key),
+        epochkv_client::Request::Write(command) => Request::Write(command),
+        epochkv_client::Request::Transaction(transaction) => Request::Transaction(transaction),
+        epochkv_client::Request::Hold(request) => Request::Hold(Box::new(request)),
         epochkv_client::Request::Scan(scan) => Request::Scan(validate_scan(scan)?),
     };
     Ok(PreparedRequest { request, generated_id })
@@ -110,18 +103,32 @@ pub async fn scan_ranges(node: &NodeHandle, memory: &ClientMemory, scan: Scan) -
 }
 
 /// Converts the node's answer to a data request.
-pub fn encode_outcome(response: Response, generated_id: Bytes) -> Outcome {
+pub fn encode_outcome(mut response: Response, generated_id: Bytes, node: &NodeHandle) -> Outcome {
+    if let Some(deadline) = find_deadline_mut(&mut response) {
+        deadline.ttl_ms = deadline.get_remaining_ms(node.get_request_id_time_ms());
+    }
     match response {
         Response::Get(result) => Reply::Get(result).into(),
-        Response::Write(result) => Reply::Write(result).into(),
+        Response::Write(result) => Reply::from(result).into(),
+        Response::Transaction(result) => Reply::Transaction(result).into(),
+        Response::Hold(result) => Reply::Hold(*result).into(),
         Response::Scan(page) => Reply::Scan(page).into(),
         Response::Refused(refusal) => refusal.into(),
         Response::Unknown
         | Response::Batch(_)
-        | Response::Hold(_)
-        | Response::Transaction(_)
         | Response::Configure(_)
         | Response::Query(_)
         | Response::Copy(_) => Outcome::Unknown(proto::UnknownOutcome { request_id: generated_id }),
+    }
+}
+
+fn find_deadline_mut(response: &mut Response) -> Option<&mut Deadline> {
+    match response {
+        Response::Get(ReadResult {
+            lifetime: Lifetime::Expiring(deadline) | Lifetime::Hold(deadline),
+            ..
+        }) => Some(deadline),
+        Response::Hold(result) => result.hold.as_mut().map(|(_, deadline)| deadline),
+        _ => None,
     }
 }

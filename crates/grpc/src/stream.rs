@@ -34,7 +34,9 @@ use tonic::metadata::{GRPC_CONTENT_TYPE, MetadataMap};
 
 use super::STREAM_WINDOW_SIZE;
 use super::access::Gate;
-use super::budget::{ConnectionBudget, Reservation, create_memory_refusal, fit_response};
+use super::budget::{
+    ConnectionBudget, ELEMENT_OVERHEAD, Reservation, create_memory_refusal, fit_response,
+};
 use super::call_input::CallInput;
 use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request};
@@ -82,7 +84,7 @@ pub async fn start_stream(
         metadata,
         sink,
         callers: Slab::new(),
-        unanswered_count: 0,
+        unanswered_bytes: 0,
         unsent: VecDeque::new(),
         unsent_bytes: 0,
         blocked_size: 0,
@@ -104,6 +106,13 @@ pub async fn start_stream(
 struct Caller {
     tag: u64,
     generated_id: Bytes,
+    /// The result of [`get_request_size`].
+    size: usize,
+}
+
+/// Returns what an unanswered request counts for beside its message.
+fn get_request_size(request: &proto::Request) -> usize {
+    REQUEST_OVERHEAD + request.get_element_count() * ELEMENT_OVERHEAD
 }
 
 struct Session {
@@ -112,7 +121,8 @@ struct Session {
     sink: ResponseSink,
     /// Only the requests whose tag is not enough, because each entry costs two cache misses.
     callers: Slab<Caller>,
-    unanswered_count: usize,
+    /// The sum of `Caller::size` over the unanswered requests.
+    unanswered_bytes: usize,
     scans: ScanQueue,
     /// Responses with their payload sizes.
     unsent: VecDeque<(proto::Response, usize)>,
@@ -225,11 +235,23 @@ impl Session {
                 format!("request_count {request_count} exceeds max_batch_requests {limit}");
             return Err(Refusal::invalid(message));
         }
-        let (memory, size) = (&self.budget.memory, request_count * REQUEST_OVERHEAD);
+        if batch.skipped_count > 0 {
+            let message = format!(
+                "the batch's requests, operations and legs exceed {}",
+                RequestBatch::MAX_DECODED_LENGTH
+            );
+            return Err(Refusal::invalid(message));
+        }
+        let (memory, size) =
+            (&self.budget.memory, batch.requests.iter().map(get_request_size).sum());
         let room_bytes = if memory.request_room(size) { size } else { memory.get_room_bytes() };
         // Refusals above the budget would evict the connection, with the requests that it has in flight.
-        let refusal_size =
-            request_count.saturating_sub(room_bytes / REQUEST_OVERHEAD) * RESPONSE_OVERHEAD;
+        let take_room = |room: &mut usize, request| {
+            *room = room.checked_sub(get_request_size(request))?;
+            Some(())
+        };
+        let admitted_count = batch.requests.iter().scan(room_bytes, take_room).count();
+        let refusal_size = (request_count - admitted_count) * RESPONSE_OVERHEAD;
         if refusal_size > 0
             && self.unanswered_charge.increase_within_budget(refusal_size) < refusal_size
         {
@@ -241,8 +263,10 @@ impl Session {
             (self.gate.check_serving(), self.gate.context.node.get_request_id_time_ms());
         let requires_request_ids = self.gate.context.requires_request_ids;
         let mut submissions = Vec::with_capacity(request_count);
-        for (position, proto::Request { tag, operation }) in (1..).zip(batch.requests) {
-            let admission = match position * REQUEST_OVERHEAD <= room_bytes {
+        for (index, request) in batch.requests.into_iter().enumerate() {
+            let request_size = get_request_size(&request);
+            let proto::Request { tag, operation } = request;
+            let admission = match index < admitted_count {
                 true => serving.clone(),
                 false => Err(create_memory_refusal(size)),
             };
@@ -251,7 +275,8 @@ impl Session {
             {
                 Err(refusal) => self.queue_response(tag, refusal.into(), 0),
                 Ok(PreparedRequest { request, generated_id }) => {
-                    let node_tag = self.register_caller(Caller { tag, generated_id });
+                    let node_tag =
+                        self.register_caller(Caller { tag, generated_id, size: request_size });
                     match request {
                         Request::Scan(scan) => self.scans.push_scan(node_tag, scan),
                         request => submissions.push((node_tag, request)),
@@ -266,26 +291,31 @@ impl Session {
 
     /// Returns the tag that the node sees. It need not be unique.
     fn register_caller(&mut self, caller: Caller) -> u64 {
-        self.unanswered_count += 1;
-        match caller.tag < FIRST_INDEX_TAG && caller.generated_id.is_empty() {
+        self.unanswered_bytes += caller.size;
+        match caller.tag < FIRST_INDEX_TAG
+            && caller.generated_id.is_empty()
+            && caller.size == REQUEST_OVERHEAD
+        {
             true => caller.tag,
             false => FIRST_INDEX_TAG + self.callers.insert(caller) as u64,
         }
     }
 
     fn remove_caller(&mut self, node_tag: u64) -> Caller {
-        self.unanswered_count -= 1;
-        match node_tag.checked_sub(FIRST_INDEX_TAG) {
+        let caller = match node_tag.checked_sub(FIRST_INDEX_TAG) {
             Some(index) => self.callers.remove(index as usize),
-            None => Caller { tag: node_tag, generated_id: Bytes::new() },
-        }
+            None => Caller { tag: node_tag, generated_id: Bytes::new(), size: REQUEST_OVERHEAD },
+        };
+        self.unanswered_bytes -= caller.size;
+        caller
     }
 
     fn handle_responses(&mut self, responses: impl IntoIterator<Item = (u64, Response)>) {
         for (node_tag, response) in responses {
-            let Caller { tag, generated_id } = self.remove_caller(node_tag);
+            let Caller { tag, generated_id, .. } = self.remove_caller(node_tag);
             let (response, size) = fit_response(response, &self.budget.memory);
-            self.queue_response(tag, encode_outcome(response, generated_id), size);
+            let outcome = encode_outcome(response, generated_id, &self.gate.context.node);
+            self.queue_response(tag, outcome, size);
         }
         self.update_charges();
     }
@@ -327,7 +357,7 @@ impl Session {
     }
 
     fn update_charges(&mut self) {
-        self.unanswered_charge.set_size(self.unanswered_count * REQUEST_OVERHEAD);
+        self.unanswered_charge.set_size(self.unanswered_bytes);
         self.unsent_charge.set_size(self.unsent_bytes + self.unsent.len() * RESPONSE_OVERHEAD);
     }
 }
@@ -348,7 +378,7 @@ mod tests {
             metadata: MetadataMap::new(),
             sink: NodeHandle::create_response_channel(&memory).0,
             callers: Slab::new(),
-            unanswered_count: 0,
+            unanswered_bytes: 0,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
             blocked_size: 0,
@@ -367,8 +397,7 @@ mod tests {
         let _charge = budget.create_account().create_charge(7 << 20, Awaited::Node);
         let mut sessions = [(); 32].map(|()| create_session(budget.create_account()));
         for session in &mut sessions {
-            let batch =
-                RequestBatch { requests: vec![Default::default(); 1_000], skipped_count: 0 };
+            let batch = RequestBatch::from(vec![Default::default(); 1_000]);
             let expected_count = if session.handle_batch(batch).is_ok() { 1_000 } else { 0 };
             assert_eq!([session.unsent.len(), session.requests.get_amount()], [expected_count; 2]);
             assert_eq!(session.budget.memory.run_until_evicted(async {}).await, Some(()));

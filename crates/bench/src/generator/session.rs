@@ -227,7 +227,7 @@ impl Session {
             Ok(Reply::Get(result)) => result.into(),
             Ok(Reply::Write(result)) => result.into(),
             Err(Error::Refused(_)) => Outcome::Refused,
-            Ok(Reply::Scan(_)) | Err(_) => Outcome::Unknown,
+            Ok(_) | Err(_) => Outcome::Unknown,
         };
         let invoked_us = self.context.convert_to_unix_us(pending.created_at);
         let completed_us = self.context.convert_to_unix_us(completion.completed_at);
@@ -242,7 +242,9 @@ impl Session {
                     &Event::from_command(command, outcome, invoked_us, completed_us),
                 );
             }
-            Request::Scan(_) => unreachable!("workloads have no scans"),
+            Request::Scan(_) | Request::Transaction(_) | Request::Hold(_) => {
+                unreachable!("workloads have only single keys")
+            }
         }
     }
 

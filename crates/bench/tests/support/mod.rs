@@ -66,7 +66,9 @@ impl MemoryTarget {
         let command = match request {
             Request::Get(key) => return Ok(Reply::Get(store.get(&key))),
             Request::Write(command) => command,
-            Request::Scan(_) => unreachable!("workloads have no scans"),
+            Request::Scan(_) | Request::Transaction(_) | Request::Hold(_) => {
+                unreachable!("workloads have only single keys")
+            }
         };
         let is_add = matches!(command.operation, Operation::Add { .. });
         *add_count += u64::from(is_add);

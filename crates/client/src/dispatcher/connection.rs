@@ -298,10 +298,12 @@ impl NodeConnection {
 }
 
 fn take_batch(queue: &mut VecDeque<proto::Request>, limits: BatchLimits) -> RequestBatch {
-    let mut batch_size = 0;
+    let (mut batch_size, mut decoded_length) = (0, 0);
     let fits = |request: &&proto::Request| {
         batch_size += REQUEST_PREFIX_SIZE + request.encoded_len();
+        decoded_length += 1 + request.get_element_count();
         batch_size <= TARGET_BATCH_SIZE.min(limits.max_request_size)
+            && decoded_length <= RequestBatch::MAX_DECODED_LENGTH
     };
     let request_count = queue.iter().take(limits.max_length).take_while(fits).count();
     Vec::from_iter(queue.drain(..request_count.max(1))).into()

@@ -247,8 +247,13 @@ impl Dispatcher {
     }
 
     fn choose_connection(&mut self, tag: u64) -> Option<ConnectionIndex> {
-        let Pending { request, attempts, uses_another_node, .. } = self.pending.get_mut(tag)?;
-        self.router.choose_connection(self.now, request.get_key(), attempts, *uses_another_node)
+        let pending = self.pending.get_mut(tag)?;
+        self.router.choose_connection(
+            self.now,
+            pending.get_key(),
+            &pending.attempts,
+            pending.uses_another_node,
+        )
     }
 
     /// Queues the request on the connection `index`, if there is one, and sets its timer for the next hedge.
@@ -290,6 +295,11 @@ impl Dispatcher {
             // A copy of a large transfer would share the link with it.
             let is_large = match &pending.request {
                 Request::Write(command) if command.get_size() > MAX_HEDGED_WRITE_SIZE => true,
+                Request::Transaction(transaction)
+                    if transaction.get_size() > MAX_HEDGED_WRITE_SIZE =>
+                {
+                    true
+                }
                 Request::Scan(_) => true,
                 _ => pending.iter_outstanding_connections().any(|index| {
                     self.router.connections[index].is_receiving_slowly(self.now, hedge_delay)
@@ -373,11 +383,11 @@ impl Dispatcher {
         if first.is_some_and(|first| self.router.connections[first].is_suspected()) {
             self.retry_budget.refund_retry();
         }
-        match (&pending.request, &reply) {
-            (Request::Get(_), Reply::Get(_))
-            | (Request::Write(_), Reply::Write(_))
-            | (Request::Scan(_), Reply::Scan(_)) => self.finish(tag, Ok(reply)),
-            _ => self.handle_failure(index, tag, Error::unknown("the reply has the wrong type")),
+        match pending.request.matches_reply(&reply) {
+            true => self.finish(tag, Ok(reply)),
+            false => {
+                self.handle_failure(index, tag, Error::unknown("the reply has the wrong type"))
+            }
         }
     }
 
@@ -447,7 +457,7 @@ impl Dispatcher {
             return self.start_attempt(tag);
         }
         let (is_resolve, attempt_count) = (pending.request.is_resolve(), pending.attempt_count);
-        let key = pending.request.get_key().clone();
+        let key = pending.get_key().clone();
         let mut backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << attempt_count.min(8)));
         if is_overloaded && !self.take_retry() {
             if !is_resolve {

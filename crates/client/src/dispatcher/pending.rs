@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use bytes::Bytes;
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -75,6 +76,11 @@ impl Pending {
         }
     }
 
+    /// Returns the key that determines the route.
+    pub(super) fn get_key(&self) -> &Bytes {
+        self.request.get_key((self.tag >> INDEX_BITS) as usize)
+    }
+
     pub(super) fn iter_outstanding_connections(&self) -> impl Iterator<Item = ConnectionIndex> {
         self.attempts
             .iter()
@@ -99,12 +105,12 @@ impl Pending {
 
     /// Delivers the outcome. A refusal becomes unknown if any attempt may have had an effect.
     pub(super) fn finish(self, now: Instant, outcome: Result<Reply, Refusal>) {
-        let outcome = outcome.map_err(|refusal| match &self.request {
-            Request::Write(command)
+        let outcome = outcome.map_err(|refusal| match self.request.find_request_id() {
+            Some(request_id)
                 if self.has_unknown_attempt
                     || self.iter_outstanding_connections().next().is_some() =>
             {
-                Error::Unknown { request_id: command.request_id.clone(), message: refusal.message }
+                Error::Unknown { request_id: request_id.clone(), message: refusal.message }
             }
             _ => refusal.into(),
         });

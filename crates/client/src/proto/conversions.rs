@@ -1,12 +1,14 @@
 //! Conversions between the protobuf messages and the data model, for the client and the server.
 
+use bytes::Bytes;
 use epochkv_api::KeyInterval;
-use epochkv_kv::{self as kv, Command, Operation};
+use epochkv_kv::{self as kv, Command, LifetimeOperation, Operation};
 
+use super::lifetimes::encode_expiry_condition;
 use super::{DEFAULT_SCAN_LIMIT, MAX_SCAN_LIMIT, condition::Kind, request, response};
 use crate::{Error, Refusal, Reply, Request, proto};
 
-fn encode_condition(condition: kv::Condition) -> Option<proto::Condition> {
+pub(super) fn encode_condition(condition: kv::Condition) -> Option<proto::Condition> {
     let kind = match condition {
         kv::Condition::Always => return None,
         kv::Condition::Absent => Kind::IsPresent(false),
@@ -17,7 +19,7 @@ fn encode_condition(condition: kv::Condition) -> Option<proto::Condition> {
     Some(proto::Condition { kind: Some(kind) })
 }
 
-fn decode_condition(condition: Option<proto::Condition>) -> kv::Condition {
+pub(super) fn decode_condition(condition: Option<proto::Condition>) -> kv::Condition {
     match condition.and_then(|condition| condition.kind) {
         None => kv::Condition::Always,
         Some(Kind::IsPresent(false)) => kv::Condition::Absent,
@@ -42,22 +44,70 @@ impl From<Command> for request::Operation {
                 Self::Add(proto::AddRequest { key, request_id, delta, min, max, if_present })
             }
             Operation::Resolve => Self::Resolve(proto::ResolveRequest { key, request_id }),
+            Operation::Lifetime(operation) => match *operation {
+                LifetimeOperation::Put { value, condition, returns_previous, expiry } => {
+                    let condition = encode_condition(condition);
+                    let put =
+                        proto::PutRequest { key, request_id, value, condition, returns_previous };
+                    let (put, expiry) = (Some(put), Some(expiry.into()));
+                    Self::PutExpiring(Box::new(proto::PutExpiringRequest { put, expiry }))
+                }
+                LifetimeOperation::SetExpiry { expiry, condition, returns_previous } => {
+                    let (expiry, condition) =
+                        (Some(expiry.into()), encode_expiry_condition(condition).into());
+                    Self::SetExpiry(proto::SetExpiryRequest {
+                        key,
+                        request_id,
+                        expiry,
+                        condition,
+                        returns_previous,
+                    })
+                }
+                operation => encode_restore(key, request_id, &operation.into()),
+            },
             Operation::Restore(..)
             | Operation::RemoveRequestIds { .. }
             | Operation::Removal(_)
             | Operation::Get
             | Operation::Check { .. }
-            | Operation::Lifetime(_)
-            | Operation::Guard => {
-                let operation = postcard::to_stdvec(&operation).expect("operations serialize");
-                Self::Restore(proto::RestoreRequest {
-                    key,
-                    request_id,
-                    operation: operation.into(),
-                    restores_id_sets: true,
-                })
-            }
+            | Operation::Guard => encode_restore(key, request_id, &operation),
         }
+    }
+}
+
+/// The node refuses any `operation` but a restore or a removal.
+fn encode_restore(key: Bytes, request_id: Bytes, operation: &Operation) -> request::Operation {
+    let operation = postcard::to_stdvec(operation).expect("operations serialize").into();
+    request::Operation::Restore(proto::RestoreRequest {
+        key,
+        request_id,
+        operation,
+        restores_id_sets: true,
+    })
+}
+
+impl From<proto::PutRequest> for Command {
+    fn from(put: proto::PutRequest) -> Self {
+        let proto::PutRequest { key, request_id, value, condition, returns_previous } = put;
+        let condition = decode_condition(condition);
+        Self { key, request_id, operation: Operation::Put { value, condition, returns_previous } }
+    }
+}
+
+impl From<proto::DeleteRequest> for Command {
+    fn from(proto::DeleteRequest { key, request_id, condition }: proto::DeleteRequest) -> Self {
+        Self {
+            key,
+            request_id,
+            operation: Operation::Delete { condition: decode_condition(condition) },
+        }
+    }
+}
+
+impl From<proto::AddRequest> for Command {
+    fn from(add: proto::AddRequest) -> Self {
+        let proto::AddRequest { key, request_id, delta, min, max, if_present } = add;
+        Self { key, request_id, operation: Operation::Add { delta, min, max, if_present } }
     }
 }
 
@@ -66,6 +116,8 @@ impl From<Request> for request::Operation {
         match request {
             Request::Get(key) => Self::Get(proto::GetRequest { key }),
             Request::Write(command) => command.into(),
+            Request::Transaction(transaction) => Self::Transaction(transaction.into()),
+            Request::Hold(request) => Self::Hold(request.into()),
             Request::Scan(kv::Scan { start, end, limit, omits_values }) => {
                 let prefix = Default::default();
                 Self::Scan(proto::ScanRequest { start, end, prefix, limit, omits_values })
@@ -82,17 +134,13 @@ impl TryFrom<request::Operation> for Request {
         let (key, request_id, operation) = match operation {
             Encoded::Get(get) => return Ok(Self::Get(get.key)),
             Encoded::Scan(scan) => return Ok(Self::Scan(scan.into())),
-            Encoded::Put(put) => {
-                let proto::PutRequest { value, returns_previous, .. } = put;
-                let condition = decode_condition(put.condition);
-                (put.key, put.request_id, Operation::Put { value, condition, returns_previous })
-            }
-            Encoded::Delete(proto::DeleteRequest { key, request_id, condition }) => {
-                (key, request_id, Operation::Delete { condition: decode_condition(condition) })
-            }
-            Encoded::Add(proto::AddRequest { key, request_id, delta, min, max, if_present }) => {
-                (key, request_id, Operation::Add { delta, min, max, if_present })
-            }
+            Encoded::Transaction(request) => return request.try_into().map(Self::Transaction),
+            Encoded::Hold(request) => return request.try_into().map(Self::Hold),
+            Encoded::Put(put) => return Ok(Self::Write(put.into())),
+            Encoded::Delete(delete) => return Ok(Self::Write(delete.into())),
+            Encoded::Add(add) => return Ok(Self::Write(add.into())),
+            Encoded::PutExpiring(put) => return (*put).try_into().map(Self::Write),
+            Encoded::SetExpiry(request) => return request.try_into().map(Self::Write),
             Encoded::Resolve(resolve) => (resolve.key, resolve.request_id, Operation::Resolve),
             Encoded::Restore(restore) => match postcard::from_bytes(&restore.operation) {
                 // The node sees only the records, so it cannot tell which request IDs the source has given up.
@@ -129,42 +177,49 @@ impl From<proto::ScanRequest> for kv::Scan {
     }
 }
 
-/// Defines both directions of the mapping between the two `WriteStatus` enums.
-macro_rules! map_write_statuses {
-    ($($variant:ident),*) => {
-        fn encode_write_status(status: kv::WriteStatus) -> proto::WriteStatus {
-            match status {
-                $(kv::WriteStatus::$variant => proto::WriteStatus::$variant,)*
-            }
-        }
-
-        fn decode_write_status(status: proto::WriteStatus) -> Option<kv::WriteStatus> {
-            match status {
-                proto::WriteStatus::Unspecified => None,
-                $(proto::WriteStatus::$variant => Some(kv::WriteStatus::$variant),)*
-            }
-        }
-    };
+map_enums! {
+    WriteStatus: Applied, ConditionFailed, NotFound, OutOfBounds, NotAnInteger, Overflow, Cancelled, IdExpired,
+    IdMismatch, KeyIsHold, HoldMismatch, HoldConfirmed, HoldReleased, HoldExpired;
+    encode_write_status, find_write_status
 }
 
-map_write_statuses! {
-    Applied, ConditionFailed, NotFound, OutOfBounds, NotAnInteger, Overflow, Cancelled, IdExpired,
-    IdMismatch, KeyIsHold, HoldMismatch, HoldConfirmed, HoldReleased, HoldExpired
+pub(super) fn decode_write_status(status: i32) -> Result<kv::WriteStatus, Error> {
+    find_write_status(status)
+        .ok_or_else(|| Error::unknown(format!("write status {status} is not supported")))
+}
+
+impl From<kv::WriteResult> for proto::WriteResponse {
+    fn from(result: kv::WriteResult) -> Self {
+        Self {
+            status: encode_write_status(result.status).into(),
+            version: result.version,
+            was_present: result.was_present,
+            counter: result.counter,
+            previous_value: result.previous_value,
+            transaction: None,
+        }
+    }
 }
 
 impl From<Reply> for response::Outcome {
     fn from(reply: Reply) -> Self {
         match reply {
-            Reply::Get(kv::ReadResult { value, version, .. }) => {
-                Self::Get(proto::GetResponse { value, version })
+            Reply::Get(kv::ReadResult { value, version, lifetime }) => {
+                let deadline = lifetime.find_deadline().map(Into::into);
+                Self::Get(proto::GetResponse {
+                    value,
+                    version,
+                    deadline,
+                    is_hold: lifetime.is_hold(),
+                })
             }
-            Reply::Write(result) => Self::Write(proto::WriteResponse {
-                status: encode_write_status(result.status).into(),
-                version: result.version,
-                was_present: result.was_present,
-                counter: result.counter,
-                previous_value: result.previous_value,
+            Reply::Write(result) => Self::Write(result.into()),
+            Reply::ResolvedTransaction(summary, result) => Self::Write(proto::WriteResponse {
+                transaction: Some(Box::new(result.into())),
+                ..summary.into()
             }),
+            Reply::Transaction(result) => Self::Transaction(result.into()),
+            Reply::Hold(result) => Self::Hold(result.into()),
             Reply::Scan(kv::ScanPage { entries, next_start }) => {
                 let encode = |kv::ScanEntry { key, value, version }| proto::ScanEntry {
                     key,
@@ -209,18 +264,28 @@ impl TryFrom<proto::Response> for Reply {
     fn try_from(response: proto::Response) -> Result<Self, Error> {
         use response::Outcome;
         match response.outcome {
-            Some(Outcome::Get(proto::GetResponse { value, version })) => {
-                Ok(Self::Get(kv::ReadResult::new(value, version)))
+            Some(Outcome::Get(proto::GetResponse { value, version, deadline, is_hold })) => {
+                let lifetime = match deadline.map(Into::into) {
+                    Some(deadline) if is_hold => kv::Lifetime::Hold(deadline),
+                    deadline => deadline.map_or(kv::Lifetime::Unlimited, kv::Lifetime::Expiring),
+                };
+                Ok(Self::Get(kv::ReadResult { value, version, lifetime }))
             }
-            Some(Outcome::Write(write)) => Ok(Self::Write(kv::WriteResult {
-                status: decode_write_status(write.status()).ok_or_else(|| {
-                    Error::unknown(format!("write status {} is not supported", write.status))
-                })?,
-                version: write.version,
-                was_present: write.was_present,
-                counter: write.counter,
-                previous_value: write.previous_value,
-            })),
+            Some(Outcome::Write(write)) => {
+                let result = kv::WriteResult {
+                    status: decode_write_status(write.status)?,
+                    version: write.version,
+                    was_present: write.was_present,
+                    counter: write.counter,
+                    previous_value: write.previous_value,
+                };
+                Ok(match write.transaction {
+                    Some(response) => Self::ResolvedTransaction(result, (*response).try_into()?),
+                    None => Self::Write(result),
+                })
+            }
+            Some(Outcome::Transaction(response)) => response.try_into().map(Self::Transaction),
+            Some(Outcome::Hold(response)) => response.try_into().map(Self::Hold),
             Some(Outcome::Scan(proto::ScanResponse { entries, next_start })) => {
                 let decode = |proto::ScanEntry { key, value, version }| kv::ScanEntry {
                     key,
@@ -229,6 +294,11 @@ impl TryFrom<proto::Response> for Reply {
                 };
                 let entries = entries.into_iter().map(decode).collect();
                 Ok(Self::Scan(kv::ScanPage { entries, next_start }))
+            }
+            // This client always sets the operation, so the node has skipped it as an unknown field.
+            Some(Outcome::Refused(refusal)) if refusal.message == "operation is not set" => {
+                let message = "the node's release has no transactions, expiry or holds; upgrade all nodes beyond 0.3.0";
+                Err(Refusal::invalid(message).into())
             }
             Some(Outcome::Refused(refusal)) => Err(Error::Refused(refusal.into())),
             Some(Outcome::Unknown(_)) | None => {
@@ -240,8 +310,6 @@ impl TryFrom<proto::Response> for Reply {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
-
     use super::*;
 
     #[test]

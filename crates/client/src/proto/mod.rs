@@ -1,8 +1,29 @@
 //! The generated gRPC code, its limits, and its conversions from and to the data model.
 
+/// Defines both directions of the mapping between an enum of the data model and its namesake in the contract.
+macro_rules! map_enums {
+    ($name:ident: $($variant:ident),*; $encode:ident, $find:ident) => {
+        pub(super) fn $encode(value: kv::$name) -> proto::$name {
+            match value {
+                $(kv::$name::$variant => proto::$name::$variant,)*
+            }
+        }
+
+        fn $find(number: i32) -> Option<kv::$name> {
+            match proto::$name::try_from(number) {
+                $(Ok(proto::$name::$variant) => Some(kv::$name::$variant),)*
+                _ => None,
+            }
+        }
+    };
+}
+
 mod batch;
+mod bounded;
 mod conversions;
 mod document;
+mod lifetimes;
+mod transactions;
 
 #[allow(missing_docs, clippy::all)]
 mod generated {
@@ -10,6 +31,7 @@ mod generated {
 }
 
 pub use batch::RequestBatch;
+pub use bounded::{Bounded, CreateHold, CreateHoldFields, TransactionFields, TransactionRequest};
 pub use document::{Document, decode_json, decode_optional_json, encode_json};
 pub use generated::*;
 

@@ -67,7 +67,10 @@ async fn unary_writes_without_an_id_execute_each_time() {
     let resolve = proto::ResolveRequest { key: key.clone(), request_id: "id".into() };
     assert_eq!(stub.resolve(resolve).await.unwrap().into_inner(), deleted);
     let read = stub.get(proto::GetRequest { key }).await.unwrap().into_inner();
-    assert_eq!(read, proto::GetResponse { value: None, version: put.version + 1 });
+    assert_eq!(
+        read,
+        proto::GetResponse { value: None, version: put.version + 1, ..Default::default() }
+    );
 }
 
 #[tokio::test]

@@ -42,7 +42,7 @@ impl DirectClient {
     pub async fn read(&self, recorder: &Recorder, key: &Bytes) -> Option<ReadResult> {
         let invoked_us = recorder.get_time_us();
         let response = self.stub.clone().get(proto::GetRequest { key: key.clone() }).await.ok()?;
-        let proto::GetResponse { value, version } = response.into_inner();
+        let proto::GetResponse { value, version, .. } = response.into_inner();
         let result = ReadResult::new(value, version);
         recorder.record_read(key, &result, invoked_us);
         Some(result)

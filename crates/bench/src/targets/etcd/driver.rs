@@ -80,7 +80,9 @@ async fn execute_request(channel: &Channel, request: &Request) -> Result<Reply, 
                 previous_value: None,
             }))
         }
-        Request::Scan(_) => Err(Status::unimplemented("workloads have no scans")),
+        Request::Scan(_) | Request::Transaction(_) | Request::Hold(_) => {
+            Err(Status::unimplemented("workloads have only single keys"))
+        }
     }
 }
 
