@@ -1,18 +1,24 @@
 //! The commands that read and write keys.
 
+mod execution;
+mod hold;
+mod outcome;
 mod read;
 mod signal_report;
+mod transaction;
 mod write;
 
 use anyhow::Result;
+use epochkv_client::Expiry;
 
+use crate::byte_arguments::KeyArguments;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 
 /// A command of the data model.
 #[derive(Debug, clap::Subcommand)]
 pub enum DataCommand {
-    /// Print a key's value
+    /// Print a key's value, or the values of several keys at one instant
     Get(read::GetArguments),
     /// Store a value
     Put(write::PutArguments),
@@ -22,8 +28,19 @@ pub enum DataCommand {
     Scan(read::ScanArguments),
     /// Add to a counter, and print its new value
     Add(write::AddArguments),
-    /// Subtract from a counter unless it would fall below 0, and print what remains
+    /// Subtract from a counter unless it would fall below 0, and print what remains; with several counters, all or none
     Reserve(write::ReserveArguments),
+    /// Execute operations on several keys, all or none
+    Txn(transaction::TransactionArguments),
+    /// Take units from counters for a limited time
+    #[command(subcommand)]
+    Hold(hold::HoldCommand),
+    /// Print the time until a key expires
+    Ttl(KeyArguments),
+    /// Make a key expire
+    Expire(write::ExpireArguments),
+    /// Remove a key's deadline
+    Persist(write::WriteArguments),
     /// Print the stored result of a request ID, or else cancel the ID
     Resolve(write::ResolveArguments),
 }
@@ -33,14 +50,21 @@ pub async fn run_data_command(
     command: DataCommand,
     connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
-    let command = match command {
+    let request = match command {
         DataCommand::Get(arguments) => return read::run_get(arguments, connection).await,
         DataCommand::Scan(arguments) => return read::run_scan(arguments, connection).await,
-        DataCommand::Put(arguments) => arguments.into_command(),
-        DataCommand::Del(arguments) => arguments.into_command(),
-        DataCommand::Add(arguments) => arguments.into_command(),
-        DataCommand::Reserve(arguments) => arguments.into_command(),
-        DataCommand::Resolve(arguments) => arguments.into_command(),
+        DataCommand::Ttl(key) => return read::run_ttl(key, connection).await,
+        DataCommand::Txn(arguments) => arguments.into_request(),
+        DataCommand::Hold(command) => command.into_request(),
+        DataCommand::Expire(arguments) => arguments.into_request(),
+        DataCommand::Persist(arguments) => {
+            arguments.into_request(write::create_expiry_change(Expiry::Never))
+        }
+        DataCommand::Put(arguments) => arguments.into_request(),
+        DataCommand::Del(arguments) => arguments.into_request(),
+        DataCommand::Add(arguments) => arguments.into_request(),
+        DataCommand::Reserve(arguments) => arguments.into_request(),
+        DataCommand::Resolve(arguments) => arguments.into_request(),
     };
-    write::run_write(command?, connection).await
+    execution::run_request(request?, connection).await
 }

@@ -1,41 +1,44 @@
-//! `put`, `del`, `add`, `reserve` and `resolve`.
+//! The arguments of `put`, `del`, `add`, `reserve`, `expire`, `persist` and `resolve`.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
+use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use epochkv_bulk_data::format::FieldEncoding;
 use epochkv_client::{
-    Command, Condition, Error, Operation, Reply, Request, WriteResult, WriteStatus,
+    Command, Condition, Expiry, ExpiryCondition, LifetimeOperation, Operation, Request,
+    Transaction, TransactionOperation, convert_to_ms,
 };
 use epochkv_kv::MAX_VALUE_SIZE;
-use serde_json::{Value, json};
 
-use super::signal_report::{SignalReport, claim_stdout, install_signal_report};
 use crate::byte_arguments::{EncodingArguments, KeyArguments};
-use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
-use crate::output::{
-    escape_bytes, escape_control_characters, format_json, insert_bytes, note_output_error,
-    print_diagnostic, print_json, print_line,
-};
+
+/// The key and the request ID of a write.
+#[derive(Debug, clap::Args)]
+pub struct WriteArguments {
+    #[command(flatten)]
+    pub(super) key: KeyArguments,
+    #[command(flatten)]
+    pub(super) id: RequestIdArguments,
+}
 
 #[derive(Debug, clap::Args)]
-struct WriteArguments {
-    #[command(flatten)]
-    key: KeyArguments,
+pub(super) struct RequestIdArguments {
     /// Take effect at most once for this ID and key [default: a new UUIDv7, remembered for 1 hour]
     #[arg(long, value_name = "ID")]
     request_id: Option<OsString>,
     #[command(flatten)]
-    id_encoding: IdEncodingArguments,
+    pub(super) encoding: IdEncodingArguments,
 }
 
 #[derive(Debug, clap::Args)]
-struct IdEncodingArguments {
+pub(super) struct IdEncodingArguments {
     /// How the request ID is written: text, percent or base64; --encoding does not apply to it [default: text]
     #[arg(long, value_name = "NAME")]
     request_id_encoding: Option<FieldEncoding>,
@@ -71,6 +74,22 @@ pub struct PutArguments {
     /// Only if the key has a value
     #[arg(long, conflicts_with_all = ["if_value", "if_version"])]
     if_present: bool,
+    /// Delete the key after this time, such as 15m [default: never]
+    #[arg(long = "ttl", value_name = "DURATION", value_parser = parse_ttl_ms)]
+    ttl_ms: Option<u64>,
+    /// Keep the key's deadline, which a put otherwise removes
+    #[arg(long, conflicts_with = "ttl_ms")]
+    keep_ttl: bool,
+}
+
+/// The arguments of `expire`.
+#[derive(Debug, clap::Args)]
+pub struct ExpireArguments {
+    #[command(flatten)]
+    write: WriteArguments,
+    /// The time after which the key is deleted, such as 15m
+    #[arg(value_name = "DURATION", value_parser = parse_ttl_ms)]
+    ttl_ms: u64,
 }
 
 /// The arguments of `del`.
@@ -105,11 +124,16 @@ pub struct AddArguments {
 #[derive(Debug, clap::Args)]
 #[command(allow_negative_numbers = true)]
 pub struct ReserveArguments {
+    /// Each counter, followed by the amount to subtract from it, above 0
+    #[arg(required = true, value_name = "KEY N")]
+    legs: Vec<OsString>,
     #[command(flatten)]
-    write: WriteArguments,
-    /// The amount to subtract, above 0
-    #[arg(value_name = "N", value_parser = clap::value_parser!(i64).range(1..))]
-    amount: i64,
+    encoding: EncodingArguments,
+    #[command(flatten)]
+    id: RequestIdArguments,
+    /// With several counters, print what remains of each; that waits for earlier transactions on them
+    #[arg(long)]
+    values: bool,
 }
 
 /// The arguments of `resolve`.
@@ -117,34 +141,90 @@ pub struct ReserveArguments {
 pub struct ResolveArguments {
     #[command(flatten)]
     key: KeyArguments,
-    /// The request ID of the earlier write
+    /// The request ID of the earlier write, or of a transaction with this key
     request_id: OsString,
     #[command(flatten)]
     id_encoding: IdEncodingArguments,
 }
 
-impl WriteArguments {
-    fn into_command(self, operation: Operation) -> Result<Command> {
-        let is_generated = self.request_id.is_none();
-        let request_id = match &self.request_id {
-            None => Bytes::from("placeholder"),
-            Some(id) => (self
-                .id_encoding
-                .request_id_encoding
-                .unwrap_or_default()
-                .decode_field(id.as_encoded_bytes()))
-            .map_err(|message| {
-                ExitStatus::Usage.into_error(format!("request ID {id:?}: {message}"))
-            })?,
-        };
-        let mut command = Command { key: self.key.decode_key()?, request_id, operation };
-        command.validate_arguments().map_err(|error| ExitStatus::Usage.into_error(error))?;
-        // `run_write` generates the ID, once it has the cluster's time.
-        if is_generated {
-            command.request_id.clear();
-        }
-        Ok(command)
+impl IdEncodingArguments {
+    pub(super) fn decode_id(&self, id: &OsStr) -> Result<Bytes> {
+        (self.request_id_encoding.unwrap_or_default().decode_field(id.as_encoded_bytes())).map_err(
+            |message| ExitStatus::Usage.into_error(format!("request ID {id:?}: {message}")),
+        )
     }
+}
+
+impl RequestIdArguments {
+    /// Sets the ID of `request`, and validates it. Without the option the ID stays empty, for `run_request`.
+    pub(super) fn complete_request(&self, mut request: Request) -> Result<Request> {
+        let given_id =
+            self.request_id.as_deref().map(|id| self.encoding.decode_id(id)).transpose()?;
+        let set_id = |request: &mut Request, id| {
+            if let Some(request_id) = request.find_request_id_mut() {
+                *request_id = id;
+            }
+        };
+        set_id(&mut request, given_id.clone().unwrap_or("placeholder".into()));
+        request.validate_arguments().map_err(|error| ExitStatus::Usage.into_error(error))?;
+        set_id(&mut request, given_id.unwrap_or_default());
+        Ok(request)
+    }
+}
+
+impl WriteArguments {
+    pub(super) fn into_request(self, operation: Operation) -> Result<Request> {
+        let command = Command { key: self.key.decode_key()?, request_id: Bytes::new(), operation };
+        self.id.complete_request(Request::Write(command))
+    }
+}
+
+pub(super) fn parse_ttl_ms(text: &str) -> Result<u64> {
+    let ttl = humantime::parse_duration(text)?;
+    ensure!(!ttl.is_zero(), "the duration must be above 0");
+    Ok(convert_to_ms(ttl))
+}
+
+pub(super) fn create_put(value: Bytes, condition: Condition, expiry: Option<Expiry>) -> Operation {
+    let returns_previous = false;
+    match expiry {
+        Some(expiry) => {
+            LifetimeOperation::Put { value, condition, returns_previous, expiry }.into()
+        }
+        None => Operation::Put { value, condition, returns_previous },
+    }
+}
+
+pub(super) fn create_reservation(amount: i64) -> Operation {
+    Operation::Add { delta: -amount, min: Some(0), max: None, if_present: true }
+}
+
+pub(super) fn create_expiry_change(expiry: Expiry) -> Operation {
+    let (condition, returns_previous) = (ExpiryCondition::Always, false);
+    LifetimeOperation::SetExpiry { expiry, condition, returns_previous }.into()
+}
+
+/// Decodes pairs of a key and an amount from 1 to `max_amount`, the largest value of its type.
+pub(super) fn decode_legs<Amount: FromStr + Default + PartialOrd + Display>(
+    arguments: &[OsString],
+    encoding: EncodingArguments,
+    max_amount: Amount,
+) -> Result<Vec<(Bytes, Amount)>> {
+    let decode_leg = |(index, pair): (usize, &[OsString])| {
+        let refuse = |cause: String| {
+            ExitStatus::Usage.into_error(format!("the leg at index {index} is invalid: {cause}"))
+        };
+        let [key, text] = pair else { return Err(refuse(format!("{:?} has no amount", pair[0]))) };
+        let amount = text
+            .to_str()
+            .and_then(|text| text.parse().ok())
+            .filter(|amount| *amount > Amount::default());
+        let amount = amount.ok_or_else(|| {
+            refuse(format!("amount {} is not in 1..={max_amount}", text.display()))
+        })?;
+        Ok((encoding.decode_key(key).map_err(|error| refuse(error.to_string()))?, amount))
+    };
+    arguments.chunks(2).enumerate().map(decode_leg).collect()
 }
 
 impl ConditionArguments {
@@ -158,10 +238,10 @@ impl ConditionArguments {
 }
 
 impl PutArguments {
-    pub(super) fn into_command(self) -> Result<Command> {
+    pub(super) fn into_request(self) -> Result<Request> {
         let encoding = self.write.key.encoding;
         let value = match &self.value_file {
-            Some(path) => read_value_file(path).map_err(|error| {
+            Some(path) => read_input(path, "max_value_size", MAX_VALUE_SIZE).map_err(|error| {
                 let message = format!("cannot read --value-file {}: {error}", path.display());
                 ExitStatus::Usage.into_error(message)
             })?,
@@ -172,33 +252,60 @@ impl PutArguments {
             (_, true) => Condition::Present,
             _ => self.condition.decode_condition(encoding)?,
         };
-        self.write.into_command(Operation::Put { value, condition, returns_previous: false })
+        let expiry = self.ttl_ms.map(Expiry::from_ttl_ms).or(self.keep_ttl.then_some(Expiry::Keep));
+        self.write.into_request(create_put(value, condition, expiry))
     }
 }
 
 impl DeleteArguments {
-    pub(super) fn into_command(self) -> Result<Command> {
+    pub(super) fn into_request(self) -> Result<Request> {
         let condition = self.condition.decode_condition(self.write.key.encoding)?;
-        self.write.into_command(Operation::Delete { condition })
+        self.write.into_request(Operation::Delete { condition })
     }
 }
 
 impl AddArguments {
-    pub(super) fn into_command(self) -> Result<Command> {
+    pub(super) fn into_request(self) -> Result<Request> {
         let Self { write, delta, min, max, if_present } = self;
-        write.into_command(Operation::Add { delta, min, max, if_present })
+        write.into_request(Operation::Add { delta, min, max, if_present })
     }
 }
 
 impl ReserveArguments {
-    pub(super) fn into_command(self) -> Result<Command> {
-        let delta = -self.amount;
-        self.write.into_command(Operation::Add { delta, min: Some(0), max: None, if_present: true })
+    pub(super) fn into_request(self) -> Result<Request> {
+        let legs = decode_legs(&self.legs, self.encoding, i64::MAX)?;
+        let request_id = Bytes::new();
+        self.id.complete_request(match &legs[..] {
+            [(key, amount)] => Request::Write(Command {
+                key: key.clone(),
+                request_id,
+                operation: create_reservation(*amount),
+            }),
+            _ => {
+                let create_operation = |(key, amount)| TransactionOperation {
+                    key,
+                    operation: create_reservation(amount),
+                    is_required: true,
+                };
+                let operations = legs.into_iter().map(create_operation).collect();
+                Request::Transaction(Transaction {
+                    request_id,
+                    operations,
+                    returns_values: self.values,
+                })
+            }
+        })
+    }
+}
+
+impl ExpireArguments {
+    pub(super) fn into_request(self) -> Result<Request> {
+        self.write.into_request(create_expiry_change(Expiry::from_ttl_ms(self.ttl_ms)))
     }
 }
 
 impl ResolveArguments {
-    pub(super) fn into_command(self) -> Result<Command> {
+    pub(super) fn into_request(self) -> Result<Request> {
         // `--json` prints a binary ID in an encoding. Resolving that text would cancel another ID.
         if self.id_encoding.request_id_encoding.is_none()
             && let Ok(decoded) = self.key.encoding.decode_argument(&self.request_id)
@@ -210,173 +317,20 @@ impl ResolveArguments {
                 self.request_id
             )));
         }
-        let write = WriteArguments {
-            key: self.key,
-            request_id: Some(self.request_id),
-            id_encoding: self.id_encoding,
-        };
-        write.into_command(Operation::Resolve)
+        let id =
+            RequestIdArguments { request_id: Some(self.request_id), encoding: self.id_encoding };
+        WriteArguments { key: self.key, id }.into_request(Operation::Resolve)
     }
 }
 
-fn read_value_file(path: &Path) -> io::Result<Bytes> {
+/// Reads a file, or standard input if `path` is `-`.
+pub(super) fn read_input(path: &Path, limit_name: &str, max_size: usize) -> io::Result<Bytes> {
     let input: Box<dyn Read> =
         if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
-    let mut value = Vec::new();
-    input.take(MAX_VALUE_SIZE as u64 + 1).read_to_end(&mut value)?;
-    if value.len() > MAX_VALUE_SIZE {
-        return Err(io::Error::other(format!("its size exceeds max_value_size {MAX_VALUE_SIZE}")));
+    let mut content = Vec::new();
+    input.take(max_size as u64 + 1).read_to_end(&mut content)?;
+    if content.len() > max_size {
+        return Err(io::Error::other(format!("its size exceeds {limit_name} {max_size}")));
     }
-    Ok(value.into())
-}
-
-/// The time within which a person can retry or resolve a write whose outcome is unknown.
-const GENERATED_ID_LIFETIME_S: u32 = 3600;
-
-pub(super) async fn run_write(
-    mut command: Command,
-    connection: &ConnectionOptions,
-) -> Result<ExitStatus> {
-    let started_at = std::time::Instant::now();
-    let client = connection.connect_client().await.inspect_err(|error| {
-        if let Some(error @ Error::Refused(_)) = error.downcast_ref()
-            && connection.json
-        {
-            note_output_error(print_json_outcome(&command, &Err(error.clone())));
-        }
-    })?;
-    if command.request_id.is_empty() {
-        command.request_id = client.create_request_id(GENERATED_ID_LIFETIME_S);
-    }
-    install_signal_report(create_signal_report(&command, connection.json));
-    // The reply, unlike the library's error for an expired or mismatched ID, has the key's version.
-    let outcome = client
-        .execute_after(Request::Write(command.clone()), started_at.elapsed())
-        .await
-        .map(|reply| match reply {
-            Reply::Write(result) => result,
-            _ => unreachable!("the client checks the reply's variant"),
-        });
-    claim_stdout();
-    if connection.json {
-        note_output_error(print_json_outcome(&command, &outcome));
-    }
-    let result = match outcome {
-        Err(error @ Error::Unknown { .. }) => {
-            let request_id = format_request_id(&command.request_id);
-            let message = format!("{error}; retry or resolve request ID {request_id}");
-            return Err(ExitStatus::Unknown.into_error(message));
-        }
-        outcome => outcome?,
-    };
-    let status = match result.status {
-        WriteStatus::IdExpired => ExitStatus::IdExpired,
-        WriteStatus::IdMismatch => ExitStatus::Usage,
-        status => ExitStatus::from_check(status == WriteStatus::Applied),
-    };
-    if !connection.json {
-        let message = describe_result(&command, &result);
-        match status {
-            ExitStatus::Success => note_output_error(print_line(message)),
-            _ => print_diagnostic(message),
-        }
-    }
-    Ok(status)
-}
-
-fn create_signal_report(command: &Command, is_json: bool) -> SignalReport {
-    let message = "terminated by a signal".into();
-    let error = Error::Unknown { request_id: command.request_id.clone(), message };
-    let request_id = format_request_id(&command.request_id);
-    let stderr = format!("error: {error}; retry or resolve request ID {request_id}\n");
-    let stdout = match is_json {
-        true => format_json(&create_json_outcome(command, &Err(error))) + "\n",
-        false => String::new(),
-    };
-    SignalReport { stdout, stderr }
-}
-
-/// Returns `request_id` as the command line reads it: verbatim if it is printable, and otherwise with its option.
-fn format_request_id(request_id: &[u8]) -> String {
-    match str::from_utf8(request_id) {
-        Ok(text) if !text.contains('\n') && escape_control_characters(text) == text => text.into(),
-        _ => {
-            let text: String = request_id.iter().map(|byte| format!("%{byte:02X}")).collect();
-            format!("{text} --request-id-encoding percent")
-        }
-    }
-}
-
-fn print_json_outcome(command: &Command, outcome: &Result<WriteResult, Error>) -> io::Result<()> {
-    print_json(&create_json_outcome(command, outcome))
-}
-
-fn create_json_outcome(command: &Command, outcome: &Result<WriteResult, Error>) -> Value {
-    let mut object = match outcome {
-        Ok(result) => json!({
-            "status": get_status_name(result.status),
-            "version": result.version,
-            "was_present": result.was_present,
-            "counter": result.counter,
-        }),
-        Err(Error::Refused(refusal)) => json!({"status": "refused", "error": refusal.message}),
-        Err(Error::Unknown { message, .. }) => json!({"status": "unknown", "error": message}),
-        Err(error) => json!({"status": "unknown", "error": error.to_string()}),
-    };
-    insert_bytes(&mut object, "key", Some(&command.key));
-    insert_bytes(&mut object, "request_id", Some(&command.request_id));
-    object
-}
-
-fn get_status_name(status: WriteStatus) -> &'static str {
-    match status {
-        WriteStatus::Applied => "applied",
-        WriteStatus::ConditionFailed => "condition_failed",
-        WriteStatus::NotFound => "not_found",
-        WriteStatus::OutOfBounds => "out_of_bounds",
-        WriteStatus::NotAnInteger => "not_an_integer",
-        WriteStatus::Overflow => "overflow",
-        WriteStatus::Cancelled => "cancelled",
-        WriteStatus::IdExpired => "id_expired",
-        WriteStatus::IdMismatch => "id_mismatch",
-        WriteStatus::KeyIsHold => "key_is_hold",
-        WriteStatus::HoldMismatch => "hold_mismatch",
-        WriteStatus::HoldConfirmed => "hold_confirmed",
-        WriteStatus::HoldReleased => "hold_released",
-        WriteStatus::HoldExpired => "hold_expired",
-    }
-}
-
-fn describe_result(command: &Command, result: &WriteResult) -> String {
-    let (key, id) = (escape_bytes(&command.key), format_request_id(&command.request_id));
-    let (version, counter) = (result.version, result.counter.unwrap_or_default());
-    match result.status {
-        WriteStatus::Applied if result.counter.is_some() => counter.to_string(),
-        WriteStatus::Applied => format!("OK (version {version})"),
-        WriteStatus::ConditionFailed => {
-            let state = if result.was_present { "present" } else { "absent" };
-            format!("condition failed: {key} is {state}, at version {version}")
-        }
-        WriteStatus::NotFound => format!("not found: {key} (version {version})"),
-        WriteStatus::OutOfBounds => match command.operation {
-            Operation::Add { delta: delta @ ..0, min: Some(0), max: None, if_present: true } => {
-                format!("sold out: {key} has {counter} left, {} requested", delta.unsigned_abs())
-            }
-            _ => format!("out of bounds: {key} stays at {counter}"),
-        },
-        WriteStatus::NotAnInteger => format!("not an integer: {key} is not a 64-bit counter"),
-        WriteStatus::Overflow => format!("overflow: the new value of {key} exceeds 64 bits"),
-        WriteStatus::Cancelled => format!("cancelled: request ID {id} never takes effect on {key}"),
-        WriteStatus::IdExpired => format!(
-            "expired: the outcome of request ID {id} is unknown; if it is new, check the clocks"
-        ),
-        WriteStatus::KeyIsHold => format!("key is a hold: confirm or release {key} first"),
-        WriteStatus::HoldMismatch => format!("hold mismatch: {key} is not the hold with this ID"),
-        WriteStatus::HoldConfirmed => format!("already confirmed: the hold {key} has ended"),
-        WriteStatus::HoldReleased => format!("already released: the hold {key} has ended"),
-        WriteStatus::HoldExpired => format!("hold expired: the units of {key} have returned"),
-        WriteStatus::IdMismatch => {
-            format!("mismatch: request ID {id} was used for another operation on {key}")
-        }
-    }
+    Ok(content.into())
 }
