@@ -2,19 +2,37 @@
 
 import json
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from types import TracebackType
+from typing import TypeVar
 
 from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterFileAddress
-from epochkv._conditions import Condition, encode_bytes, encode_condition
+from epochkv._conditions import Condition, encode_bytes
+from epochkv._operations import (
+    Add,
+    Delete,
+    Get,
+    Legs,
+    Operation,
+    Put,
+    Reserve,
+    SetTtl,
+    check_amount,
+    convert_to_ms,
+    encode_operations,
+    list_legs,
+)
 from epochkv._outcomes import (
+    Hold,
+    HoldResult,
     IdExpiredError,
     IdMismatchError,
     ReadResult,
     RefusalReason,
     RefusedError,
     ScanEntry,
+    TransactionResult,
     WriteResult,
     WriteStatus,
 )
@@ -26,7 +44,25 @@ from epochkv.v1 import epochkv_pb2 as proto
 _SERVICE = "/epochkv.v1.KeyValue/"
 # A part of the refusal of a request ID whose time is too far ahead.
 _FUTURE_ID = "the time in request_id is"
-_WriteRequest = proto.PutRequest | proto.DeleteRequest | proto.AddRequest | proto.ResolveRequest
+_WriteRequest = (
+    proto.PutRequest
+    | proto.PutExpiringRequest
+    | proto.DeleteRequest
+    | proto.AddRequest
+    | proto.SetExpiryRequest
+    | proto.ResolveRequest
+    | proto.TransactionRequest
+    | proto.HoldRequest
+)
+_Response = TypeVar("_Response", proto.WriteResponse, proto.TransactionResponse, proto.HoldResponse)
+# The method for each kind of a `TransactionOperation` that is also a single write.
+_WRITE_METHODS = {
+    "put": "Put",
+    "put_expiring": "PutExpiring",
+    "delete": "Delete",
+    "add": "Add",
+    "set_expiry": "SetExpiry",
+}
 
 
 class Client:
@@ -116,7 +152,19 @@ class Client:
         """Reads `key`."""
         request = proto.GetRequest(key=encode_bytes(key)).SerializeToString()
         response = proto.GetResponse.FromString(self._transport.call(_SERVICE + "Get", request))
-        return ReadResult(response.value if response.HasField("value") else None, response.version)
+        return ReadResult(
+            value=response.value if response.HasField("value") else None,
+            version=response.version,
+            ttl_s=response.deadline.ttl_ms / 1000 if response.HasField("deadline") else None,
+            is_hold=response.is_hold,
+        )
+
+    def get_many(self, keys: Iterable[bytes | str]) -> list[ReadResult]:
+        """Reads up to 128 keys, and sees each transaction on all of them or on none."""
+        if isinstance(keys, str | bytes):
+            raise TypeError(f"keys {keys!r} is one key, not a list of keys")
+        results = self.transact(map(Get, keys)).results
+        return [ReadResult(result.value, result.version or 0) for result in results]
 
     def put(
         self,
@@ -125,15 +173,29 @@ class Client:
         *,
         condition: Condition | None = None,
         returns_previous: bool = False,
+        ttl_s: float | None = None,
+        keeps_ttl: bool = False,
         request_id: bytes | str | None = None,
     ) -> WriteResult:
-        """Stores `value` if `condition` holds."""
-        request = proto.PutRequest(
-            value=encode_bytes(value),
-            condition=encode_condition(condition),
+        """Stores `value` if `condition` holds.
+
+        The key expires after `ttl_s`, at its present deadline with `keeps_ttl`, or else never.
+        """
+        operation = Put(
+            key,
+            value,
+            condition=condition,
             returns_previous=returns_previous,
+            ttl_s=ttl_s,
+            keeps_ttl=keeps_ttl,
         )
-        return self._write("Put", request, key, request_id)
+        return self._write_key(operation, request_id)
+
+    def set_ttl(
+        self, key: bytes | str, ttl_s: float | None, *, request_id: bytes | str | None = None
+    ) -> WriteResult:
+        """Makes a present key expire after `ttl_s`, or never. `get` has the time that remains."""
+        return self._write_key(SetTtl(key, ttl_s), request_id)
 
     def delete(
         self,
@@ -143,8 +205,7 @@ class Client:
         request_id: bytes | str | None = None,
     ) -> WriteResult:
         """Removes the value if `condition` holds."""
-        request = proto.DeleteRequest(condition=encode_condition(condition))
-        return self._write("Delete", request, key, request_id)
+        return self._write_key(Delete(key, condition=condition), request_id)
 
     def add(
         self,
@@ -157,23 +218,106 @@ class Client:
         request_id: bytes | str | None = None,
     ) -> WriteResult:
         """Adds `delta` to a counter if the sum is within the bounds. An absent key counts as 0."""
-        # Protobuf rejects every other wrong type, but would read `None` as 0.
-        if delta is None:
-            raise TypeError("delta must be an integer, not NoneType")
-        request = proto.AddRequest(delta=delta, min=minimum, max=maximum, if_present=if_present)
-        return self._write("Add", request, key, request_id)
+        operation = Add(key, delta, minimum=minimum, maximum=maximum, if_present=if_present)
+        return self._write_key(operation, request_id)
 
     def reserve(
         self, key: bytes | str, amount: int, *, request_id: bytes | str | None = None
     ) -> WriteResult:
         """Subtracts `amount`; `NOT_FOUND` if the key is absent, `OUT_OF_BOUNDS` if sold out."""
-        if amount <= 0:
-            raise ValueError(f"amount {amount} is not positive")
-        return self.add(key, -amount, minimum=0, if_present=True, request_id=request_id)
+        return self._write_key(Reserve(key, amount), request_id)
+
+    def transact(
+        self,
+        operations: Iterable[Operation],
+        *,
+        returns_values: bool = False,
+        request_id: bytes | str | None = None,
+    ) -> TransactionResult:
+        """Executes up to 128 operations on any keys, all or none.
+
+        With `returns_values`, as with a `Get`, the results have counters and versions. The call
+        then waits for all earlier transactions on its keys.
+        """
+        request = proto.TransactionRequest(
+            operations=encode_operations(operations), returns_values=returns_values
+        )
+        decode = proto.TransactionResponse.FromString
+        if all(item.WhichOneof("kind") in ("get", "check") for item in request.operations):
+            response = decode(
+                self._transport.call(_SERVICE + "Transact", request.SerializeToString())
+            )
+        else:
+            response = self._write("Transact", request, request_id, decode)
+        return TransactionResult.from_message(response)
+
+    def reserve_all(
+        self, legs: Legs, *, returns_values: bool = False, request_id: bytes | str | None = None
+    ) -> TransactionResult:
+        """Subtracts each amount from its counter, or none of them."""
+        operations = [Reserve(key, amount) for key, amount in list_legs(legs)]
+        return self.transact(operations, returns_values=returns_values, request_id=request_id)
+
+    def create_hold(
+        self, key: bytes | str, legs: Legs, ttl_s: float, *, request_id: bytes | str | None = None
+    ) -> HoldResult:
+        """Takes each amount from its counter, or none, until `ttl_s` has passed unconfirmed.
+
+        The request ID becomes the result's `hold_id`.
+        """
+        messages = [
+            proto.HoldLeg(key=encode_bytes(leg), amount=check_amount(amount))
+            for leg, amount in list_legs(legs)
+        ]
+        request = proto.HoldRequest(
+            create=proto.CreateHold(ttl_ms=convert_to_ms(ttl_s), legs=messages)
+        )
+        return self._change_hold(request, key, None, request_id)
+
+    def confirm_hold(
+        self, key: bytes | str, hold_id: bytes | str, *, request_id: bytes | str | None = None
+    ) -> HoldResult:
+        """Ends a hold, and keeps its units taken. `ConfirmHold` does so in a transaction."""
+        return self._change_hold(
+            proto.HoldRequest(confirm=encode_bytes(hold_id)), key, hold_id, request_id
+        )
+
+    def release_hold(
+        self, key: bytes | str, hold_id: bytes | str, *, request_id: bytes | str | None = None
+    ) -> HoldResult:
+        """Ends a hold, and returns its units."""
+        return self._change_hold(
+            proto.HoldRequest(release=encode_bytes(hold_id)), key, hold_id, request_id
+        )
+
+    def extend_hold(
+        self,
+        key: bytes | str,
+        hold_id: bytes | str,
+        ttl_s: float,
+        *,
+        request_id: bytes | str | None = None,
+    ) -> HoldResult:
+        """Makes a hold last for at least `ttl_s` from now."""
+        extension = proto.ExtendHold(hold_id=encode_bytes(hold_id), ttl_ms=convert_to_ms(ttl_s))
+        return self._change_hold(proto.HoldRequest(extend=extension), key, hold_id, request_id)
+
+    def get_hold(self, key: bytes | str) -> Hold | None:
+        """Returns the hold that `key` is."""
+        request = proto.HoldRequest(key=encode_bytes(key), show=proto.Empty()).SerializeToString()
+        response = proto.HoldResponse.FromString(self._transport.call(_SERVICE + "Hold", request))
+        if not response.HasField("deadline"):
+            return None
+        legs = [(leg.key, leg.amount) for leg in response.legs]
+        return Hold(response.hold_id, legs, response.deadline.ttl_ms / 1000)
 
     def resolve(self, key: bytes | str, request_id: bytes | str) -> WriteResult:
-        """Returns the stored result of `request_id`, or else cancels it and gives `CANCELLED`."""
-        return self._write("Resolve", proto.ResolveRequest(), key, encode_bytes(request_id))
+        """Returns the stored result of `request_id`, or else cancels it and gives `CANCELLED`.
+
+        For a transaction, `key` is any of its keys, and an abort gives `CONDITION_FAILED`.
+        """
+        request = proto.ResolveRequest(key=encode_bytes(key))
+        return self._call_write("Resolve", request, encode_bytes(request_id))
 
     def scan(
         self,
@@ -198,53 +342,97 @@ class Client:
         for page in iterate_pages(self._transport, request):
             yield from (ScanEntry(entry.key, entry.value, entry.version) for entry in page.entries)
 
-    def _write(
-        self, method: str, request: _WriteRequest, key: bytes | str, request_id: bytes | str | None
-    ) -> WriteResult:
-        request.key = encode_bytes(key)
-        try:
-            with self._transport.share_deadline():
-                first_id = self.create_request_id() if request_id is None else request_id
-                try:
-                    return self._send_write(method, request, first_id)
-                except RefusedError as error:
-                    if error.reason is not RefusalReason.INVALID or _FUTURE_ID not in error.message:
-                        raise
-                    # The nodes' clocks went back after the reading. No attempt had an effect.
-                    request.ClearField("request_id")
-                    self._clock.expire_reading()
-                    if request_id is not None:
-                        raise
-                return self._send_write(method, request, self.create_request_id())
-        except (KeyboardInterrupt, SystemExit) as interrupt:
-            # The write may take effect. The exception keeps its type, so that the program exits.
-            if sent_id := request.request_id:
-                vars(interrupt)["request_id"] = sent_id
-                if sys.version_info >= (3, 11):
-                    interrupt.add_note(f"outcome unknown; resolve request_id {sent_id!r}")
-            raise
+    def _write_key(self, operation: Operation, request_id: bytes | str | None) -> WriteResult:
+        ((field, request),) = operation.encode_message().ListFields()
+        return self._call_write(_WRITE_METHODS[field.name], request, request_id)
 
-    def _send_write(
-        self, method: str, request: _WriteRequest, request_id: bytes | str
+    def _call_write(
+        self, method: str, request: _WriteRequest, request_id: bytes | str | None
     ) -> WriteResult:
-        request.request_id = encode_bytes(request_id)
-        if not request.request_id:
-            # The node would make a new ID for every attempt.
-            raise ValueError("request_id is empty")
-        encoded = self._transport.call(
-            _SERVICE + method, request.SerializeToString(), request.request_id
-        )
-        response = proto.WriteResponse.FromString(encoded)
-        if response.status == proto.WRITE_STATUS_ID_EXPIRED:
-            # The nodes' clocks may have gone forward after the reading.
-            self._clock.expire_reading()
-            raise IdExpiredError(request.request_id)
-        if response.status == proto.WRITE_STATUS_ID_MISMATCH:
-            raise IdMismatchError(request.request_id)
+        response = self._write(method, request, request_id, proto.WriteResponse.FromString)
+        has_transaction = response.HasField("transaction")
         return WriteResult(
             status=WriteStatus(response.status),
             version=response.version,
             was_present=response.was_present,
             counter=response.counter if response.HasField("counter") else None,
             previous_value=response.previous_value if response.HasField("previous_value") else None,
+            transaction=TransactionResult.from_message(response.transaction)
+            if has_transaction
+            else None,
         )
+
+    def _change_hold(
+        self,
+        request: proto.HoldRequest,
+        key: bytes | str,
+        hold_id: bytes | str | None,
+        request_id: bytes | str | None,
+    ) -> HoldResult:
+        request.key = encode_bytes(key)
+        response = self._write("Hold", request, request_id, proto.HoldResponse.FromString)
+        return HoldResult(
+            status=WriteStatus(response.status),
+            hold_id=request.request_id if hold_id is None else encode_bytes(hold_id),
+            failed_leg_index=response.failed_leg_index
+            if response.HasField("failed_leg_index")
+            else None,
+        )
+
+    def _write(
+        self,
+        method: str,
+        request: _WriteRequest,
+        request_id: bytes | str | None,
+        decode: Callable[[bytes], _Response],
+    ) -> _Response:
+        id_message = request.put if isinstance(request, proto.PutExpiringRequest) else request
+
+        def send_write(attempt_id: bytes | str) -> _Response:
+            id_message.request_id = sent_id = encode_bytes(attempt_id)
+            if not sent_id:
+                # The node would make a new ID for every attempt.
+                raise ValueError("request_id is empty")
+            response = decode(
+                self._transport.call(_SERVICE + method, request.SerializeToString(), sent_id)
+            )
+            self._check_request_id(response, sent_id)
+            return response
+
+        try:
+            with self._transport.share_deadline():
+                first_id = self.create_request_id() if request_id is None else request_id
+                try:
+                    return send_write(first_id)
+                except RefusedError as error:
+                    if error.reason is not RefusalReason.INVALID or _FUTURE_ID not in error.message:
+                        raise
+                    # The nodes' clocks went back after the reading. No attempt had an effect.
+                    id_message.request_id = b""
+                    self._clock.expire_reading()
+                    if request_id is not None:
+                        raise
+                return send_write(self.create_request_id())
+        except (KeyboardInterrupt, SystemExit) as interrupt:
+            # The write may take effect. The exception keeps its type, so that the program exits.
+            if sent_id := id_message.request_id:
+                vars(interrupt)["request_id"] = sent_id
+                if sys.version_info >= (3, 11):
+                    interrupt.add_note(f"outcome unknown; resolve request_id {sent_id!r}")
+            raise
+
+    def _check_request_id(self, response: _Response, request_id: bytes) -> None:
+        """Raises the error for an expired or mismatched ID."""
+        is_transaction = isinstance(response, proto.TransactionResponse)
+        if response.status == (
+            proto.TRANSACTION_STATUS_ID_EXPIRED if is_transaction else proto.WRITE_STATUS_ID_EXPIRED
+        ):
+            # The nodes' clocks may have gone forward after the reading.
+            self._clock.expire_reading()
+            raise IdExpiredError(request_id)
+        if response.status == (
+            proto.TRANSACTION_STATUS_ID_MISMATCH
+            if is_transaction
+            else proto.WRITE_STATUS_ID_MISMATCH
+        ):
+            raise IdMismatchError(request_id)

@@ -27,6 +27,110 @@ class WriteStatus(enum.Enum):
     """Never in a result: the client raises `IdExpiredError`."""
     ID_MISMATCH = proto.WRITE_STATUS_ID_MISMATCH
     """Never in a result: the client raises `IdMismatchError`."""
+    KEY_IS_HOLD = proto.WRITE_STATUS_KEY_IS_HOLD
+    """The key is a hold, which no plain write changes."""
+    HOLD_MISMATCH = proto.WRITE_STATUS_HOLD_MISMATCH
+    """The key is present, and is not the hold with this ID."""
+    HOLD_CONFIRMED = proto.WRITE_STATUS_HOLD_CONFIRMED
+    """A confirmation has ended the hold."""
+    HOLD_RELEASED = proto.WRITE_STATUS_HOLD_RELEASED
+    """A release has ended the hold."""
+    HOLD_EXPIRED = proto.WRITE_STATUS_HOLD_EXPIRED
+    """The hold has expired."""
+
+
+class TransactionStatus(enum.Enum):
+    """How a transaction ended. Only `APPLIED` changes a key."""
+
+    APPLIED = proto.TRANSACTION_STATUS_APPLIED
+    """Every operation without `is_optional` succeeded."""
+    ABORTED = proto.TRANSACTION_STATUS_ABORTED
+    """An operation failed."""
+    CANCELLED = proto.TRANSACTION_STATUS_CANCELLED
+    """`resolve` cancelled the request ID before the transaction executed."""
+
+
+@dataclass(frozen=True)
+class OperationResult:
+    """The result of one operation. In an aborted transaction, a success has no effect.
+
+    The fields after `status` are `None` unless the transaction has a `Get`, `returns_previous` or
+    `returns_values`, or only reads.
+    """
+
+    status: WriteStatus | None
+    """`None` for an optional operation of a transaction that returns no values."""
+    version: int | None
+    was_present: bool | None
+    counter: int | None
+    value: bytes | None
+    """For a get, or a put with `returns_previous`: the value before the operation."""
+
+    @staticmethod
+    def from_message(message: proto.OperationResult) -> "OperationResult":
+        """Decodes `message`."""
+        is_exact = message.HasField("version")
+        return OperationResult(
+            status=WriteStatus(message.status) if message.status else None,
+            version=message.version if is_exact else None,
+            was_present=message.was_present if is_exact else None,
+            counter=message.counter if message.HasField("counter") else None,
+            value=message.value if message.HasField("value") else None,
+        )
+
+
+@dataclass(frozen=True)
+class TransactionResult:
+    """The result of a transaction. A duplicate gets the original result."""
+
+    status: TransactionStatus
+    results: list[OperationResult]
+    """One for each operation, unless the transaction was cancelled."""
+
+    @staticmethod
+    def from_message(message: proto.TransactionResponse) -> "TransactionResult":
+        """Decodes `message`."""
+        results = [OperationResult.from_message(result) for result in message.results]
+        return TransactionResult(TransactionStatus(message.status), results)
+
+    @property
+    def is_applied(self) -> bool:
+        """Whether the transaction took effect."""
+        return self.status is TransactionStatus.APPLIED
+
+    @property
+    def failures(self) -> dict[int, WriteStatus]:
+        """The status of each operation that is reported to have failed, by its index."""
+        return {
+            index: result.status
+            for index, result in enumerate(self.results)
+            if result.status is not None and result.status is not WriteStatus.APPLIED
+        }
+
+
+@dataclass(frozen=True)
+class HoldResult:
+    """The result of a change of a hold. A duplicate gets the original result."""
+
+    status: WriteStatus
+    hold_id: bytes
+    failed_leg_index: int | None
+    """The first leg that has failed the creation."""
+
+    @property
+    def is_applied(self) -> bool:
+        """Whether the change took effect."""
+        return self.status is WriteStatus.APPLIED
+
+
+@dataclass(frozen=True)
+class Hold:
+    """A hold that has not ended."""
+
+    hold_id: bytes
+    legs: list[tuple[bytes, int]]
+    ttl_s: float
+    """The time that remains."""
 
 
 @dataclass(frozen=True)
@@ -42,6 +146,8 @@ class WriteResult:
     """For an add: the new value if applied, the current value if out of bounds."""
     previous_value: bytes | None
     """For a put with `returns_previous`: the value before the write."""
+    transaction: TransactionResult | None = None
+    """For the resolve of a transaction: its status, and the results on the resolved key."""
 
     @property
     def is_applied(self) -> bool:
@@ -55,6 +161,9 @@ class ReadResult:
 
     value: bytes | None
     version: int
+    ttl_s: float | None = None
+    """The time until the key expires; `None` if it never does, and always from `get_many`."""
+    is_hold: bool = False
 
 
 @dataclass(frozen=True)

@@ -60,6 +60,8 @@ def _find_refusal(error: grpc.RpcError) -> RefusedError | None:
         return None
     name = trailer.removeprefix("REFUSAL_REASON_")
     reason = RefusalReason.__members__.get(name, RefusalReason.UNAVAILABLE)
+    if error.code() is grpc.StatusCode.UNIMPLEMENTED and not error.details():
+        return RefusedError(reason, "the node's release does not have this call; upgrade all nodes")
     return RefusedError(reason, error.details() or "")
 
 
