@@ -3,7 +3,7 @@
 //! Each entry keeps its latest evaluation. The next one needs only that of its predecessor, and those of the earlier
 //! entries with one of its request IDs, so a step takes constant time and a drain repeats no work.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -60,6 +60,8 @@ pub struct QueueView<Data> {
     /// The next entry of that pass, until it ends.
     pass_position: Option<ViewPosition>,
     repetition_budget: usize,
+    /// The entries with a request ID of a drained one. The store decides about that ID now, so they may use it differently.
+    outdated_positions: BTreeSet<ViewPosition>,
     /// The positions of the entries with each hash of a request ID, in ascending order.
     id_positions: FxHashMap<u64, SmallVec<[ViewPosition; 2]>>,
 }
@@ -78,6 +80,7 @@ impl<Data> QueueView<Data> {
             are_bounds_stale: false,
             pass_position: None,
             repetition_budget: 0,
+            outdated_positions: BTreeSet::new(),
             id_positions: FxHashMap::default(),
         }
     }
@@ -189,6 +192,9 @@ impl<Data> QueueView<Data> {
     }
 
     fn select_next_entry(&mut self) -> Option<ViewPosition> {
+        if let Some(position) = self.outdated_positions.pop_first() {
+            return Some(position);
+        }
         let end = self.get_positions().end;
         if self.is_cursor_stale && self.cursor < end {
             return Some(self.cursor);
@@ -276,6 +282,8 @@ impl<Data> QueueView<Data> {
         }
         if entry.shares_id {
             self.store_results(drained);
+            self.outdated_positions.remove(&position);
+            self.outdated_positions.extend(self.list_id_positions(&entry.entry));
             (self.is_cursor_stale, self.are_bounds_stale) = (true, true);
         }
         entry

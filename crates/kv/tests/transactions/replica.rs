@@ -199,7 +199,7 @@ impl Replica {
         }
     }
 
-    /// Evaluates the queue from its start, and incrementally. The latter must find as much.
+    /// Evaluates the queue from its start, and incrementally. The latter must find the same states, and at least the same votes.
     pub fn update_view(&mut self, log: &mut KeyLog) {
         let evaluations =
             Vec::from_iter(evaluate_queue(&self.queue, |attempt| self.get_knowledge(attempt)));
