@@ -38,6 +38,14 @@ groups:
           summary: "Ranges are stalled, because the disk of node {{ $labels.node }} is unverified after a reboot"
           description: Start the missing nodes. If you cannot, run `epochkv cluster confirm-disks`.
 
+      - alert: EpochkvKeyStalled
+        expr: max by (awaited_range) (epochkv_oldest_stalled_key_seconds)
+        for: 30s
+        labels: { severity: critical, kind: stalled-key }
+        annotations:
+          summary: "Keys refuse requests, because their transactions wait for range {{ $labels.awaited_range }}"
+          description: Run `epochkv cluster status`, and restore the majority of that range, or the network to its members.
+
       - alert: EpochkvNodeCutOff
         expr: |
           max by (node) (epochkv_node_info and on (instance) (

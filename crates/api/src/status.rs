@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_types::{BootId, ClusterVersion, DiskTrust, Epoch, EpochNumber, NodeId, NodeInfo};
+use epochkv_types::{
+    BootId, ClusterVersion, DiskTrust, Epoch, EpochNumber, NodeId, NodeInfo, RangeId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeHealth;
@@ -50,6 +52,12 @@ pub struct NodeStatus {
     /// The count of those whose disk is unverified after a reboot, although a majority of the members answers.
     #[serde(default)]
     pub unverified_replica_count: u32,
+    /// The count of keys that refuse requests, because a transaction waits for another range.
+    #[serde(default)]
+    pub stalled_key_count: u64,
+    /// The one that has waited longest.
+    #[serde(default)]
+    pub oldest_stalled_key: Option<StalledKey>,
     /// The memory that the replicas' keys, values, tombstones and request records use.
     pub data_bytes: u64,
     /// The value of `data_bytes` above which growth is refused.
@@ -95,6 +103,28 @@ pub struct NodeStatus {
     /// The port of the HTTP listener. The server adds it.
     #[serde(default)]
     pub http_port: Option<u16>,
+}
+
+/// A key whose queue starts with a transaction that lacks the vote of another key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StalledKey {
+    /// The key that refuses requests.
+    pub key: Bytes,
+    /// The key whose vote is missing.
+    pub awaited_key: Bytes,
+    /// The range of `awaited_key`, unless the node knows no route.
+    pub awaited_range: Option<RangeId>,
+    /// The members of that range.
+    pub awaited_nodes: Vec<NodeId>,
+    /// How long the key has waited.
+    pub duration_ms: u64,
+}
+
+impl StalledKey {
+    /// Returns the ID of the awaited range, or `unknown`.
+    pub fn format_awaited_range(&self) -> String {
+        self.awaited_range.map_or_else(|| "unknown".to_owned(), |range| range.to_string())
+    }
 }
 
 /// A second process with the ID of a running node.

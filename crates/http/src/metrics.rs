@@ -1,4 +1,4 @@
-//! `/metrics`. No label holds a key or a range ID, so the series count does not grow with the data.
+//! `/metrics`. Only one series names a key or a range, so the series count does not grow with the data.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -162,7 +162,25 @@ impl Snapshot {
         series.iter().try_for_each(|labels| family.encode_family(labels)?.encode_gauge(&1))?;
         let (help, count) =
             ("Replicas whose range has no majority.", self.node.stalled_replica_count);
-        encode_gauges(encoder, [("stalled_replicas", help, count.into())])
+        encode_gauges(encoder, [("stalled_replicas", help, count.into())])?;
+        self.encode_stalled_keys(encoder)
+    }
+
+    fn encode_stalled_keys(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let help = "Keys that refuse requests, because a transaction waits for another range.";
+        encode_gauges(encoder, [("stalled_keys", help, self.node.stalled_key_count)])?;
+        let help = "How long the oldest stalled key has waited for the range.";
+        let mut family = encoder.encode_descriptor(
+            "oldest_stalled_key_seconds",
+            help,
+            None,
+            MetricType::Gauge,
+        )?;
+        self.node.oldest_stalled_key.iter().try_for_each(|stalled| {
+            let key = stalled.key.escape_ascii().to_string();
+            let labels = [("key", key), ("awaited_range", stalled.format_awaited_range())];
+            family.encode_family(&labels)?.encode_gauge(&(stalled.duration_ms as f64 / 1e3))
+        })
     }
 
     fn encode_process(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

@@ -62,6 +62,7 @@ pub fn list_problems(
         Some(Problem::new(kind, [id], format!("node {id} {}", symptom?)))
     });
     (own_problems.chain(find_lost_majority(status)))
+        .chain(find_stalled_key(status))
         .chain(iter_partitions(status))
         .chain(iter_slow_links(status))
         .chain(iter_lossy_links(id, history))
@@ -89,6 +90,21 @@ pub fn find_lost_majority(status: &NodeStatus) -> Option<Problem> {
     let message =
         format!("node {id} has lost the majority in {stalled_count} of {ranges}: {cause}");
     (stalled_count > 0).then(|| Problem::new(ProblemKind::NoMajority, peers, message))
+}
+
+/// Returns the problem of a node whose keys wait for another range. It names the members of that range.
+fn find_stalled_key(status: &NodeStatus) -> Option<Problem> {
+    let stalled = status.oldest_stalled_key.as_ref()?;
+    let message = format!(
+        "key \"{}\" has waited {} s for range {}, which has key \"{}\" of its transaction; node {} refuses requests on {}",
+        stalled.key.escape_ascii(),
+        stalled.duration_ms / 1000,
+        stalled.format_awaited_range(),
+        stalled.awaited_key.escape_ascii(),
+        status.info.id,
+        format_count(status.stalled_key_count, "key"),
+    );
+    Some(Problem::new(ProblemKind::StalledKey, stalled.awaited_nodes.iter().copied(), message))
 }
 
 fn iter_partitions(status: &NodeStatus) -> impl Iterator<Item = Problem> {

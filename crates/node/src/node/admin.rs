@@ -320,6 +320,10 @@ impl Node {
             voting_replica_count: totals.voting_count as u32,
             stalled_replica_count: totals.stalled_count as u32,
             unverified_replica_count: totals.unverified_count as u32,
+            stalled_key_count: totals.stalled_key_count,
+            oldest_stalled_key: (totals.stalled_key_count > 0)
+                .then(|| self.find_oldest_stalled_key())
+                .flatten(),
             data_bytes: totals.data_bytes,
             max_data_bytes: (context.get_settings().max_data_bytes)
                 .saturating_add(context.get_capacity().get_exempt_record_bytes()),
@@ -348,6 +352,19 @@ impl Node {
         }
     }
 
+    fn find_oldest_stalled_key(&self) -> Option<epochkv_api::StalledKey> {
+        let stalls = self.ranges.iter().flat_map(|range| range.data.queues.get_stalls());
+        let (key, stall) = stalls.min_by_key(|&(key, stall)| (stall.since_us, key))?;
+        let route = self.context.find_route(&stall.awaited_key);
+        Some(epochkv_api::StalledKey {
+            key: key.clone(),
+            awaited_key: stall.awaited_key.clone(),
+            awaited_range: route.map(|route| route.range),
+            awaited_nodes: route.map(|route| route.nodes.clone()).unwrap_or_default(),
+            duration_ms: (self.context.get_time_us() - stall.since_us) / 1000,
+        })
+    }
+
     fn is_ready(&self) -> bool {
         // A route that is not yet recorded does not make a node unready.
         self.context.get_directory().get_version() > 0
@@ -366,10 +383,7 @@ impl Node {
         let mut counts = self.transactions.count_items();
         counts
             .push(("unsettled_keys", stores.map(|store| store.list_unsettled_keys().len()).sum()));
-        counts.push((
-            "stalled_keys",
-            self.ranges.iter().map(|range| range.data.queues.get_stalls().len()).sum(),
-        ));
+        counts.push(("stalled_keys", self.ranges.get_totals().stalled_key_count as usize));
         counts
     }
 

@@ -15,7 +15,6 @@ use crate::state_machine::{SETTLE_REQUEST_NUMBER, encode_settle};
 
 /// Why a key makes no progress.
 #[derive(Clone, Debug)]
-#[allow(dead_code, reason = "the status will use it")]
 pub(crate) struct KeyStall {
     /// The key whose vote is missing.
     pub awaited_key: Bytes,

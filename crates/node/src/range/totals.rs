@@ -17,6 +17,8 @@ pub(crate) struct RangeTotals {
     pub unverified_count: u64,
     /// The replicas for which [`Range::may_be_obsolete`] holds.
     pub possibly_obsolete_count: u64,
+    /// The keys that refuse requests, because a vote is missing.
+    pub stalled_key_count: u64,
     pub unexecuted_count: u64,
     /// See [`MemoryUse::stored_bytes`].
     pub data_bytes: u64,
@@ -38,6 +40,7 @@ impl RangeTotals {
             stalled_count: range.is_stalled().into(),
             unverified_count: range.awaits_disk_confirmation().into(),
             possibly_obsolete_count: range.may_be_obsolete().into(),
+            stalled_key_count: range.data.queues.get_stalls().len() as u64,
             unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
             data_bytes: memory.stored_bytes,
             record_bytes: memory.record_bytes,
@@ -59,6 +62,7 @@ impl RangeTotals {
             stalled_count: replace(|terms| terms.stalled_count),
             unverified_count: replace(|terms| terms.unverified_count),
             possibly_obsolete_count: replace(|terms| terms.possibly_obsolete_count),
+            stalled_key_count: replace(|terms| terms.stalled_key_count),
             unexecuted_count: replace(|terms| terms.unexecuted_count),
             data_bytes: replace(|terms| terms.data_bytes),
             record_bytes: replace(|terms| terms.record_bytes),
