@@ -43,10 +43,23 @@ pub(crate) struct Series {
 pub(crate) struct StreamSamples {
     pub(crate) write: Series,
     pub(crate) read: Series,
+    /// The time from a deadline until a read has found the hold absent, for some abandoned holds.
+    pub(crate) expiry: Series,
     /// The count of writes whose result is not "applied".
     pub(crate) rejected_count: u64,
     /// The count of writes that were sent again with the same request ID.
     pub(crate) duplicate_count: u64,
+}
+
+impl StreamSamples {
+    pub(crate) fn record_latency(
+        &mut self,
+        is_write: bool,
+        second: usize,
+        latency: Option<Duration>,
+    ) {
+        if is_write { &mut self.write } else { &mut self.read }.record(second, latency);
+    }
 }
 
 /// What one worker measured in one phase.

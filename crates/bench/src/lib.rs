@@ -40,6 +40,6 @@ pub use report_text::format_count;
 pub use run::{Run, run_workload};
 pub use targets::{ClusterSample, ClusterTarget, Driver, EtcdTarget, Target};
 pub use workload::{
-    BUILT_IN_WORKLOADS, Fault, FaultAction, KeySelection, Keyset, KeysetKind, OperationKind, Phase,
-    Scaling, Stream, Workload, WorkloadError,
+    BUILT_IN_WORKLOADS, Fault, FaultAction, Hold, KeySelection, Keyset, KeysetKind, OperationKind,
+    Phase, Scaling, Stream, TransactionEntry, Workload, WorkloadError,
 };

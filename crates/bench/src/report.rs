@@ -106,13 +106,16 @@ pub struct GeneratorReport {
 /// The results of one stream.
 #[derive(Clone, Debug, Serialize)]
 pub struct StreamReport {
-    /// The keyset's name.
+    /// The keyset's name, or `transaction` or `hold`.
     pub keyset: String,
     /// All requests.
     #[serde(flatten)]
     pub latency: ReadWrite,
     /// The count of rejected bookings and failed conditions.
     pub rejected: u64,
+    /// For a stream of holds: the time from the deadline until a read has found an abandoned hold absent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expiry: Option<Latency>,
     /// The count of answered writes that were sent twice.
     pub duplicated: u64,
     /// The requests of each region.
@@ -249,8 +252,15 @@ impl PhaseReport {
 impl StreamReport {
     fn new(phase: &Phase, stream_index: usize, workers: &WorkerSamples) -> Self {
         let iter_samples = || workers.iter().map(|worker| &worker.1.streams[stream_index]);
+        let stream = &phase.streams[stream_index];
+        let expiries = Vec::from_iter(iter_samples().map(|samples| &samples.expiry));
         Self {
-            keyset: phase.streams[stream_index].keyset.clone(),
+            keyset: match (&stream.transaction, stream.hold) {
+                (None, _) => stream.keyset.clone(),
+                (Some(_), None) => "transaction".into(),
+                (Some(_), Some(_)) => "hold".into(),
+            },
+            expiry: stream.hold.map(|_| Latency::from_series(&expiries)),
             latency: ReadWrite::from_streams(iter_samples()),
             rejected: iter_samples().map(|samples| samples.rejected_count).sum(),
             duplicated: iter_samples().map(|samples| samples.duplicate_count).sum(),

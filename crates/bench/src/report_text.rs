@@ -59,6 +59,13 @@ impl Display for PhaseReport {
         }
         for (index, stream) in self.streams.iter().enumerate() {
             write_row(formatter, &format!("stream {index} ({})", stream.keyset), &stream.latency)?;
+            if let Some(expiry) = stream.expiry.filter(|expiry| expiry.count > 0) {
+                writeln!(
+                    formatter,
+                    "    expired holds were absent after: p50 {:.0} ms, maximum {:.0} ms",
+                    expiry.p50_ms, expiry.max_ms
+                )?;
+            }
         }
         Ok(())
     }

@@ -94,6 +94,12 @@ fn validate_run(
     }
     workload.validate()?;
     workload.validate_regions(regions)?;
+    let mut streams = workload.phases.iter().flat_map(|phase| &phase.streams);
+    ensure!(
+        target.is_checkable() || streams.all(|stream| stream.transaction.is_none()),
+        "the target {} takes no stream with transaction",
+        target.get_name()
+    );
     for fault in workload
         .phases
         .iter()

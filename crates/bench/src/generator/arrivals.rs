@@ -1,16 +1,20 @@
 //! Draws one worker's part of a stream: arrival times, keys and operations.
 
+use std::time::Instant;
+
+use bytes::Bytes;
 use epochkv_client::Request;
-use epochkv_kv::{Command, Condition, Operation, format_request_id};
+use epochkv_kv::{Command, Condition, Operation};
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Distribution, Exp1, Zipf};
 
 use super::keys::RecordSeed;
-use super::session::{Duplication, KeyIndex};
+use super::recording::is_write;
+use super::session::{Duplication, KeyIndex, Measurement, Pending, Purpose};
 use super::{Context, WorkerSlot, derive_seed};
-use crate::{KeySelection, OperationKind, Stream};
+use crate::{KeySelection, Keyset, OperationKind, Stream, Workload};
 
 /// A pseudo-random permutation of `0..count` that needs no memory.
 struct Shuffle {
@@ -41,20 +45,60 @@ impl Shuffle {
     }
 }
 
-/// The arrivals of one stream at one worker. Poisson processes add up, so workers need no coordination.
-pub(super) struct Arrivals<'a> {
-    context: &'a Context,
-    stream: &'a Stream,
-    region_index: usize,
+/// The key distribution of a stream or of a transaction entry.
+pub(super) struct KeySampler<'a> {
     keyset_index: usize,
+    keyset: &'a Keyset,
     keys: KeySelection,
-    rate: f64,
     /// `None` for the uniform distribution.
     zipf: Option<Zipf<f64>>,
     shuffle: Shuffle,
+}
+
+impl<'a> KeySampler<'a> {
+    fn new(
+        workload: &'a Workload,
+        name: &str,
+        keys: Option<KeySelection>,
+        zipf: f64,
+        seed: u64,
+    ) -> Self {
+        let keyset_index = workload.find_keyset_index(name).expect("the workload is validated");
+        let keyset = &workload.keysets[keyset_index];
+        let keys = KeySelection::resolve_default(keys, keyset);
+        let zipf = Zipf::new(keys.count as f64, zipf).ok().filter(|_| zipf > 0.0);
+        Self { keyset_index, keyset, keys, zipf, shuffle: Shuffle::new(keys.count, seed) }
+    }
+
+    /// Draws a key. An `excluded` one gives the next of the selection, because redraws are unbounded at a high skew.
+    pub(super) fn draw_key(&self, random: &mut SmallRng, excluded: &[KeyIndex]) -> KeyIndex {
+        let count = self.keys.count;
+        let position = match self.zipf {
+            Some(zipf) => self.shuffle.permute((zipf.sample(random) as u64).clamp(1, count) - 1),
+            None => random.random_range(0..count),
+        };
+        let mut indexes = (position..count)
+            .chain(0..position)
+            .map(|position| self.keys.compute_index(position, self.keyset));
+        let index = indexes
+            .find(|&index| excluded.iter().all(|key| key.index != index))
+            .expect("the workload is validated");
+        KeyIndex { keyset_index: self.keyset_index, index }
+    }
+}
+
+/// The arrivals of one stream at one worker. Poisson processes add up, so workers need no coordination.
+pub(super) struct Arrivals<'a> {
+    pub(super) context: &'a Context,
+    pub(super) stream: &'a Stream,
+    region_index: usize,
+    /// The stream's, or one per transaction entry.
+    pub(super) samplers: Vec<KeySampler<'a>>,
+    rate: f64,
     operations: Vec<OperationKind>,
-    operation_weights: WeightedIndex<f64>,
-    random: SmallRng,
+    /// `None` for a stream of transactions.
+    operation_weights: Option<WeightedIndex<f64>>,
+    pub(super) random: SmallRng,
     /// The time of the next arrival if there were no ramp.
     unramped_time_s: f64,
 }
@@ -68,26 +112,26 @@ impl<'a> Arrivals<'a> {
     ) -> Self {
         let workload = &context.workload;
         let stream = &workload.phases[phase_index].streams[stream_index];
-        let keyset_index =
-            workload.find_keyset_index(&stream.keyset).expect("the workload is validated");
-        let whole_keyset =
-            KeySelection { first: 0, count: workload.keysets[keyset_index].count, stride: None };
-        let keys = stream.keys.unwrap_or(whole_keyset);
         let stream_seed = derive_seed([workload.seed, phase_index as u64, stream_index as u64]);
         let region_rate =
             stream.get_region_rate(&context.regions[slot.region_index], context.regions.len());
+        let create_sampler =
+            |name, keys, zipf| KeySampler::new(workload, name, keys, zipf, stream_seed);
+        let samplers = match &stream.transaction {
+            Some(entries) => entries
+                .iter()
+                .map(|entry| create_sampler(&entry.keyset, entry.keys, entry.zipf))
+                .collect(),
+            None => vec![create_sampler(&stream.keyset, stream.keys, stream.zipf)],
+        };
         let mut arrivals = Self {
             context,
             stream,
             region_index: slot.region_index,
-            keyset_index,
-            keys,
+            samplers,
             rate: region_rate / slot.count as f64,
-            zipf: Zipf::new(keys.count as f64, stream.zipf).ok().filter(|_| stream.zipf > 0.0),
-            shuffle: Shuffle::new(keys.count, stream_seed),
             operations: stream.mix.keys().copied().collect(),
-            operation_weights: WeightedIndex::new(stream.mix.values())
-                .expect("the workload is validated"),
+            operation_weights: WeightedIndex::new(stream.mix.values()).ok(),
             random: SmallRng::seed_from_u64(derive_seed([
                 stream_seed,
                 slot.region_index as u64,
@@ -110,82 +154,96 @@ impl<'a> Arrivals<'a> {
         }
     }
 
-    /// Returns the next arrival's request. `request_id_random` makes its ID differ from those of earlier runs.
-    pub(super) fn take_request(
+    /// Returns the request of the next `arrival`, which has `request_id` if it is a write.
+    pub(super) fn take_arrival(
         &mut self,
-        unix_ms: u64,
-        request_id_random: u128,
-    ) -> (KeyIndex, Request, Duplication) {
-        self.advance_time();
-        let key_index = KeyIndex { keyset_index: self.keyset_index, index: self.draw_index() };
-        let key = self.context.workload.keysets[self.keyset_index].format_key(key_index.index);
-        let Some(operation) = self.draw_operation(key_index.index) else {
-            return (key_index, Request::Get(key), Duplication::Never);
+        request_id: impl FnOnce() -> Bytes,
+        mut arrival: Measurement,
+        now: Instant,
+    ) -> Pending {
+        let (key_index, (request, hold)) = match self.stream.transaction {
+            Some(_) => (None, self.take_transaction(request_id(), arrival)),
+            None => {
+                let (key_index, request) = self.take_request(request_id);
+                (Some(key_index), (request, None))
+            }
         };
-        self.context.keys[self.keyset_index].mark_written(key_index.index);
-        let is_duplicated =
-            self.random.random_bool(self.stream.retry_fraction) && self.context.is_checkable;
-        let duplication = match is_duplicated.then(|| self.random.random()) {
-            None => Duplication::Never,
-            Some(true) => Duplication::Concurrent,
-            Some(false) => Duplication::AfterAnswer,
-        };
-        let command =
-            Command { key, request_id: format_request_id(unix_ms, request_id_random), operation };
-        (key_index, Request::Write(command), duplication)
+        if is_write(&request)
+            && self.random.random_bool(self.stream.retry_fraction)
+            && self.context.is_checkable
+        {
+            arrival.duplication = if self.random.random() {
+                Duplication::Concurrent
+            } else {
+                Duplication::AfterAnswer
+            };
+        }
+        Pending::new(key_index, request, Purpose::Measured(arrival), now).with_hold(hold)
     }
 
-    fn advance_time(&mut self) {
+    fn take_request(&mut self, request_id: impl FnOnce() -> Bytes) -> (KeyIndex, Request) {
+        self.advance_time();
+        let key_index = self.samplers[0].draw_key(&mut self.random, &[]);
+        let key = self.samplers[0].keyset.format_key(key_index.index);
+        let weights = self.operation_weights.as_ref().expect("the stream has a mix");
+        let kind = self.operations[weights.sample(&mut self.random)];
+        let request = match self.draw_operation(kind, self.stream.amount, key_index) {
+            Some(operation) => Request::Write(Command { key, request_id: request_id(), operation }),
+            None => Request::Get(key),
+        };
+        (key_index, request)
+    }
+
+    pub(super) fn advance_time(&mut self) {
         let interval: f64 = Exp1.sample(&mut self.random);
         self.unramped_time_s += if self.rate > 0.0 { interval / self.rate } else { f64::INFINITY };
     }
 
-    fn draw_index(&mut self) -> u64 {
-        let KeySelection { first, count, stride } = self.keys;
-        let position = match self.zipf {
-            Some(zipf) => {
-                self.shuffle.permute((zipf.sample(&mut self.random) as u64).clamp(1, count) - 1)
-            }
-            None => self.random.random_range(0..count),
-        };
-        let index = u128::from(first) + u128::from(position) * u128::from(stride.unwrap_or(1));
-        (index % u128::from(self.context.workload.keysets[self.keyset_index].count)) as u64
-    }
-
-    /// Returns `None` for a get.
-    fn draw_operation(&mut self, index: u64) -> Option<Operation> {
-        Some(match self.operations[self.operation_weights.sample(&mut self.random)] {
+    /// Returns `None` for a get, and otherwise marks the key as written.
+    pub(super) fn draw_operation(
+        &mut self,
+        kind: OperationKind,
+        amount: Option<[u32; 2]>,
+        KeyIndex { keyset_index, index }: KeyIndex,
+    ) -> Option<Operation> {
+        let operation = match kind {
             OperationKind::Get => return None,
             OperationKind::Reserve => Operation::Add {
-                delta: -self.draw_amount(),
+                delta: -self.draw_amount(amount),
                 min: Some(0),
                 max: None,
                 if_present: true,
             },
-            OperationKind::Release => {
-                Operation::Add { delta: self.draw_amount(), min: None, max: None, if_present: true }
-            }
-            OperationKind::Put => self.draw_put(Condition::Always),
-            OperationKind::Create => self.draw_put(Condition::Absent),
+            OperationKind::Release => Operation::Add {
+                delta: self.draw_amount(amount),
+                min: None,
+                max: None,
+                if_present: true,
+            },
+            OperationKind::Put => self.draw_put(keyset_index, Condition::Always),
+            OperationKind::Create => self.draw_put(keyset_index, Condition::Absent),
             OperationKind::Cas => {
                 let last_seen =
-                    self.context.keys[self.keyset_index].get_last_seen(self.region_index, index);
-                self.draw_put(last_seen.map_or(Condition::Absent, Condition::ValueEquals))
+                    self.context.keys[keyset_index].get_last_seen(self.region_index, index);
+                self.draw_put(
+                    keyset_index,
+                    last_seen.map_or(Condition::Absent, Condition::ValueEquals),
+                )
             }
             OperationKind::Delete => Operation::Delete { condition: Condition::Always },
-        })
+        };
+        self.context.keys[keyset_index].mark_written(index);
+        Some(operation)
     }
 
-    fn draw_amount(&mut self) -> i64 {
-        let [min, max] = self.stream.amount.unwrap_or([1, 1]);
+    fn draw_amount(&mut self, amount: Option<[u32; 2]>) -> i64 {
+        let [min, max] = amount.unwrap_or([1, 1]);
         self.random.random_range(min..=max).into()
     }
 
-    fn draw_put(&mut self, condition: Condition) -> Operation {
-        let token = RecordSeed::create(
-            &self.context.workload.keysets[self.keyset_index],
-            self.random.random(),
-        );
+    fn draw_put(&mut self, keyset_index: usize, condition: Condition) -> Operation {
+        let token =
+            RecordSeed::create(&self.context.workload.keysets[keyset_index], self.random.random());
         Operation::Put { value: token.expand(), condition, returns_previous: false }
     }
 }
@@ -195,7 +253,6 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::Workload;
 
     #[test]
     fn a_shuffle_is_a_permutation_that_depends_on_the_seed() {
@@ -233,7 +290,7 @@ mod tests {
         let (mut period_counts, mut key_counts) = ([0.0; 4], BTreeMap::new());
         while arrivals.get_next_time_s() < 20.0 {
             period_counts[arrivals.get_next_time_s() as usize / 5] += 1.0;
-            *key_counts.entry(arrivals.take_request(0, 0).0.index).or_insert(0.0) += 1.0;
+            *key_counts.entry(arrivals.take_request(Bytes::new).0.index).or_insert(0.0) += 1.0;
         }
         let is_near = |actual: f64, expected: f64| (actual / expected - 1.0).abs() < 0.1;
         let expected_counts = [2500.0, 7500.0, 10_000.0, 10_000.0];

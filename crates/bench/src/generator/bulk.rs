@@ -100,7 +100,7 @@ async fn execute_all(
             && let Some((key_index, request)) = requests.next()
         {
             pending_bytes += session.get_max_value_size(key_index);
-            batch.push(Pending::new(key_index, request, Purpose::Bulk, now));
+            batch.push(Pending::new(Some(key_index), request, Purpose::Bulk, now));
         }
         session.bulk_pending_bytes = pending_bytes;
         session.submit(batch);

@@ -1,13 +1,16 @@
 //! The load generator: a few workers per region, each with its own thread, client and history.
 //!
-//! `arrivals` draws requests, `pacer` releases them on time, `session` submits them and records their answers, and
+//! `arrivals` draws requests, `pacer` releases them on time, `session` submits them, `recording` keeps their answers, and
 //! `bulk` is the closed loop of the load and the final reads.
 
 mod arrivals;
 mod bulk;
+mod holds;
 mod keys;
 mod pacer;
+mod recording;
 mod session;
+mod transactions;
 mod worker;
 
 use std::sync::atomic::AtomicU64;

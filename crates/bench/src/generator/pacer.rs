@@ -6,12 +6,13 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use epochkv_kv::format_request_id;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::mpsc;
 
 use super::arrivals::Arrivals;
-use super::session::{Measurement, Pending, Purpose, Session};
+use super::session::{Measurement, Pending, Session};
 use super::{Context, WorkerSlot};
 
 /// The least time between two batches. It trades lag against wake-ups, which cost more than the requests.
@@ -105,17 +106,9 @@ impl Pacer {
         while batch.len() < MAX_BATCH_SIZE
             && let Some((stream_index, time_s)) = find_next_arrival(streams, end_s)
         {
-            let (key_index, request, duplication) =
-                streams[stream_index].take_request(unix_ms, self.random.random());
-            let scheduled_at = phase_start + Duration::from_secs_f64(time_s);
-            let measurement = Measurement {
-                phase_index,
-                stream_index,
-                second: time_s as usize,
-                scheduled_at,
-                duplication,
-            };
-            batch.push(Pending::new(key_index, request, Purpose::Measured(measurement), now));
+            let arrival = Measurement::new(phase_index, stream_index, phase_start, time_s);
+            let create_id = || format_request_id(unix_ms, self.random.random());
+            batch.push(streams[stream_index].take_arrival(create_id, arrival, now));
         }
         batch
     }

@@ -1,4 +1,4 @@
-//! One worker's requests in flight: submission, duplicates, resolves, latency samples and the history.
+//! One worker's requests in flight: submission, duplicates, resolves and retries.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -8,13 +8,15 @@ use epochkv_client::{
     Completion, CompletionReceiver, CompletionSink, Error, Reply, Request, Submission,
     create_completion_channel,
 };
-use epochkv_history_checker::{Event, History, Outcome};
+use epochkv_history_checker::History;
 use epochkv_kv::{Command, Operation, WriteStatus};
 use slab::Slab;
 
+use super::holds::HoldState;
+use super::recording::{is_write, record_sample};
 use super::{Context, WorkerSlot};
 use crate::Driver;
-use crate::latency::{PhaseSamples, SharedSamples};
+use crate::latency::SharedSamples;
 
 /// The most completions that are handled before arrivals get their turn.
 const COMPLETION_BATCH_SIZE: usize = 256;
@@ -46,9 +48,31 @@ pub(super) enum Duplication {
 pub(super) struct Measurement {
     pub(super) phase_index: usize,
     pub(super) stream_index: usize,
+    pub(super) phase_start: Instant,
     pub(super) second: usize,
     pub(super) scheduled_at: Instant,
     pub(super) duplication: Duplication,
+}
+
+impl Measurement {
+    /// Returns the measurement of an arrival `time_s` after `phase_start`.
+    pub(super) fn new(
+        phase_index: usize,
+        stream_index: usize,
+        phase_start: Instant,
+        time_s: f64,
+    ) -> Self {
+        let (second, scheduled_at) =
+            (time_s as usize, phase_start + Duration::from_secs_f64(time_s));
+        Self {
+            phase_index,
+            stream_index,
+            phase_start,
+            second,
+            scheduled_at,
+            duplication: Duplication::Never,
+        }
+    }
 }
 
 /// Why a request is sent.
@@ -58,7 +82,7 @@ pub(super) enum Purpose {
     Measured(Measurement),
     /// The second copy of a write.
     Duplicate,
-    /// Learns an unknown outcome. It is retried.
+    /// Learns an unknown outcome, or ends a hold without being timed. It is retried.
     Resolve,
     /// A loaded key or a final read. It is retried.
     Bulk,
@@ -67,23 +91,29 @@ pub(super) enum Purpose {
 /// A request in flight.
 #[derive(Clone)]
 pub(super) struct Pending {
-    key_index: KeyIndex,
-    request: Request,
+    /// `None` for a transaction or a hold.
+    pub(super) key_index: Option<KeyIndex>,
+    pub(super) request: Request,
+    hold: Option<Box<HoldState>>,
     purpose: Purpose,
-    /// A time before the first submission.
-    created_at: Instant,
+    /// A time before the first submission. A request with a future time waits for it.
+    pub(super) created_at: Instant,
     /// Each retry goes through the next region, whose nodes may still reach a majority.
     retry_count: usize,
 }
 
 impl Pending {
     pub(super) fn new(
-        key_index: KeyIndex,
+        key_index: Option<KeyIndex>,
         request: Request,
         purpose: Purpose,
         created_at: Instant,
     ) -> Self {
-        Self { key_index, request, purpose, created_at, retry_count: 0 }
+        Self { key_index, request, hold: None, purpose, created_at, retry_count: 0 }
+    }
+
+    pub(super) fn with_hold(self, hold: Option<Box<HoldState>>) -> Self {
+        Self { hold, ..self }
     }
 }
 
@@ -92,7 +122,7 @@ pub(crate) struct Session {
     pub(super) context: Arc<Context>,
     pub(super) slot: WorkerSlot,
     pub(crate) history: History,
-    /// Why a loaded key or a final read has no result, if one has none.
+    /// Why a loaded key or a final read has no result, if one has none, or which hold has leaked.
     pub(crate) bulk_error: Option<String>,
     /// The latency of the last finished request of the load or the final reads.
     pub(super) bulk_latency: Duration,
@@ -159,14 +189,16 @@ impl Session {
             if now - measurement.scheduled_at > MAX_LAG {
                 let stream =
                     &mut samples[measurement.phase_index].streams[measurement.stream_index];
-                let is_write = matches!(pending.request, Request::Write(_));
-                let series = if is_write { &mut stream.write } else { &mut stream.read };
-                series.record(measurement.second, None);
+                stream.record_latency(is_write(&pending.request), measurement.second, None);
                 return false;
             }
             samples[measurement.phase_index].unfinished_counts[measurement.second] += 1;
             if measurement.duplication == Duplication::Concurrent {
-                duplicates.push(Pending { purpose: Purpose::Duplicate, ..pending.clone() });
+                duplicates.push(Pending {
+                    purpose: Purpose::Duplicate,
+                    hold: None,
+                    ..pending.clone()
+                });
             }
             true
         });
@@ -186,7 +218,8 @@ impl Session {
     }
 
     fn register(&mut self, pending: Pending) -> Submission {
-        let uses_another_node = matches!(pending.purpose, Purpose::Duplicate | Purpose::Resolve);
+        let uses_another_node = matches!(pending.purpose, Purpose::Duplicate | Purpose::Resolve)
+            && is_write(&pending.request);
         let request = pending.request.clone();
         Submission { tag: self.pending.insert(pending) as u64, request, uses_another_node }
     }
@@ -199,16 +232,30 @@ impl Session {
         let mut samples = samples.lock().expect("no thread panics with the samples");
         let mut follow_ups = Vec::new();
         for completion in batch {
-            let pending = self.pending.remove(completion.tag as usize);
+            let mut pending = self.pending.remove(completion.tag as usize);
             self.record_event(&pending, &completion);
-            match pending.purpose {
+            let hold = match pending.purpose {
                 Purpose::Measured(measurement) => {
                     record_sample(&mut samples, measurement, &pending.request, &completion);
                     self.record_seen_value(&pending, &completion);
-                    follow_ups.extend(self.create_follow_up(pending, measurement, &completion));
+                    let mut hold = pending.hold.take();
+                    follow_ups.extend(
+                        self.create_follow_up(pending, measurement, &completion).map(|follow_up| {
+                            let is_resolve = matches!(follow_up.purpose, Purpose::Resolve);
+                            follow_up.with_hold(hold.take_if(|_| is_resolve))
+                        }),
+                    );
+                    hold
                 }
-                Purpose::Duplicate => {}
-                Purpose::Resolve | Purpose::Bulk => self.finish_or_retry(pending, completion),
+                Purpose::Duplicate => None,
+                Purpose::Resolve | Purpose::Bulk => self.finish_or_retry(pending, &completion),
+            };
+            match hold.map_or(Ok(None), |hold| {
+                hold.advance_stage(&completion, &self.context, &mut samples)
+            }) {
+                Ok(Some(next)) => self.submit_later(next.created_at, next),
+                Ok(None) => {}
+                Err(error) => self.bulk_error = Some(error),
             }
         }
         self.submit(follow_ups);
@@ -222,51 +269,6 @@ impl Session {
         }
     }
 
-    fn record_event(&mut self, pending: &Pending, completion: &Completion) {
-        let outcome = match &completion.outcome {
-            Ok(Reply::Get(result)) => result.into(),
-            Ok(Reply::Write(result)) => result.into(),
-            Err(Error::Refused(_)) => Outcome::Refused,
-            Ok(_) | Err(_) => Outcome::Unknown,
-        };
-        let invoked_us = self.context.convert_to_unix_us(pending.created_at);
-        let completed_us = self.context.convert_to_unix_us(completion.completed_at);
-        match &pending.request {
-            _ if !self.context.is_checkable => {}
-            Request::Get(key) => {
-                self.history.record(key, &Event::from_get(outcome, invoked_us, completed_us))
-            }
-            Request::Write(command) => {
-                self.history.record(
-                    &command.key,
-                    &Event::from_command(command, outcome, invoked_us, completed_us),
-                );
-            }
-            Request::Scan(_) | Request::Transaction(_) | Request::Hold(_) => {
-                unreachable!("workloads have only single keys")
-            }
-        }
-    }
-
-    fn record_seen_value(&self, pending: &Pending, completion: &Completion) {
-        let value = match (&pending.request, &completion.outcome) {
-            (_, Ok(Reply::Get(result))) => result.value.as_deref(),
-            (Request::Write(command), Ok(Reply::Write(result))) => {
-                match (&command.operation, result.status) {
-                    (Operation::Put { value, .. }, WriteStatus::Applied) => Some(&value[..]),
-                    (Operation::Delete { .. }, WriteStatus::Applied | WriteStatus::NotFound) => {
-                        None
-                    }
-                    (_, WriteStatus::ConditionFailed) if !result.was_present => None,
-                    _ => return,
-                }
-            }
-            _ => return,
-        };
-        let KeyIndex { keyset_index, index } = pending.key_index;
-        self.context.keys[keyset_index].set_last_seen(self.slot.region_index, index, value);
-    }
-
     /// Returns the duplicate or the resolve that follows a stream's write.
     fn create_follow_up(
         &self,
@@ -274,24 +276,35 @@ impl Session {
         measurement: Measurement,
         completion: &Completion,
     ) -> Option<Pending> {
-        let Request::Write(command) = pending.request else { return None };
-        let (command, purpose) = match (&completion.outcome, measurement.duplication) {
-            _ if !self.context.is_checkable => return None,
-            (Ok(_), Duplication::AfterAnswer) => (command, Purpose::Duplicate),
+        let Pending { key_index, mut request, .. } = pending;
+        let purpose = match (&completion.outcome, measurement.duplication) {
+            _ if !self.context.is_checkable || !is_write(&request) => return None,
+            (Ok(_), Duplication::AfterAnswer) => Purpose::Duplicate,
             // Even if this copy was refused, the concurrent one may have an unknown outcome.
-            (Err(Error::Unknown { .. }), _) | (Err(_), Duplication::Concurrent) => {
-                (Command { operation: Operation::Resolve, ..command }, Purpose::Resolve)
-            }
+            (Err(Error::Unknown { .. }), _) | (Err(_), Duplication::Concurrent) => Purpose::Resolve,
             _ => return None,
         };
-        Some(Pending::new(pending.key_index, Request::Write(command), purpose, Instant::now()))
+        // A transaction or a hold is repeated instead, which gives the results of all its keys.
+        if let (Request::Write(Command { operation, .. }), Purpose::Resolve) =
+            (&mut request, purpose)
+        {
+            *operation = Operation::Resolve;
+        }
+        Some(Pending::new(key_index, request, purpose, Instant::now()))
     }
 
-    fn finish_or_retry(&mut self, pending: Pending, completion: Completion) {
+    /// Returns the hold of `pending` if that has finished.
+    fn finish_or_retry(
+        &mut self,
+        mut pending: Pending,
+        completion: &Completion,
+    ) -> Option<Box<HoldState>> {
         let elapsed = completion.completed_at.saturating_duration_since(pending.created_at);
-        let failure = match completion.outcome {
+        let failure = match &completion.outcome {
             Err(error) if error.is_retryable() && elapsed < RETRY_TIMEOUT => {
-                return self.retry(pending);
+                pending.retry_count += 1;
+                self.submit_later(Instant::now() + RETRY_DELAY, pending);
+                return None;
             }
             Err(error) => Some(error.to_string()),
             Ok(Reply::Write(result)) if result.status != WriteStatus::Applied => {
@@ -300,54 +313,27 @@ impl Session {
             Ok(_) => None,
         };
         // A write that stays unknown is so in the history, and the check counts it.
-        if matches!(pending.purpose, Purpose::Bulk) {
+        if let (Purpose::Bulk, Some(key_index)) = (pending.purpose, pending.key_index) {
             self.bulk_latency = elapsed;
-            self.bulk_pending_bytes -= self.get_max_value_size(pending.key_index);
+            self.bulk_pending_bytes -= self.get_max_value_size(key_index);
             self.context.bulk_done_count.fetch_add(1, Ordering::Relaxed);
             if let Some(failure) = failure {
-                let KeyIndex { keyset_index, index } = pending.key_index;
-                let key = self.context.workload.keysets[keyset_index].format_key(index);
+                let key = self.context.workload.keysets[key_index.keyset_index]
+                    .format_key(key_index.index);
                 self.bulk_error.get_or_insert(format!("key \"{}\": {failure}", key.escape_ascii()));
             }
         }
+        pending.hold
     }
 
-    fn retry(&mut self, mut pending: Pending) {
-        pending.retry_count += 1;
+    fn submit_later(&mut self, time: Instant, pending: Pending) {
         let driver = self.drivers
             [(self.slot.region_index + pending.retry_count) % self.drivers.len()]
         .clone();
         let (submission, sink) = (self.register(pending), self.sink.clone());
         tokio::spawn(async move {
-            tokio::time::sleep(RETRY_DELAY).await;
+            tokio::time::sleep_until(time.into()).await;
             driver.submit(vec![submission], &sink);
         });
     }
-}
-
-fn record_sample(
-    samples: &mut [PhaseSamples],
-    measurement: Measurement,
-    request: &Request,
-    completion: &Completion,
-) {
-    let phase = &mut samples[measurement.phase_index];
-    phase.unfinished_counts[measurement.second] -= 1;
-    let stream = &mut phase.streams[measurement.stream_index];
-    let has_result = match &completion.outcome {
-        Ok(Reply::Write(result)) => {
-            let has_result = !matches!(
-                result.status,
-                WriteStatus::IdExpired | WriteStatus::IdMismatch | WriteStatus::Cancelled
-            );
-            stream.rejected_count += u64::from(has_result && result.status != WriteStatus::Applied);
-            stream.duplicate_count += u64::from(measurement.duplication != Duplication::Never);
-            has_result
-        }
-        outcome => outcome.is_ok(),
-    };
-    let series =
-        if matches!(request, Request::Write(_)) { &mut stream.write } else { &mut stream.read };
-    let latency = completion.completed_at.saturating_duration_since(measurement.scheduled_at);
-    series.record(measurement.second, has_result.then_some(latency));
 }

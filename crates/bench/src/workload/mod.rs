@@ -1,5 +1,6 @@
 //! The workload file format.
 
+mod transactions;
 mod validation;
 
 use std::collections::BTreeMap;
@@ -9,8 +10,10 @@ use std::{fs, io};
 use bytes::Bytes;
 use serde::Deserialize;
 
+pub use self::transactions::{Hold, TransactionEntry};
+
 /// The name and the text of each workload in `workloads/`.
-pub const BUILT_IN_WORKLOADS: [(&str, &str); 8] = [
+pub const BUILT_IN_WORKLOADS: [(&str, &str); 9] = [
     ("conflict-30", include_str!("../../../../workloads/conflict-30.toml")),
     ("delay-swings", include_str!("../../../../workloads/delay-swings.toml")),
     ("delmora-day", include_str!("../../../../workloads/delmora-day.toml")),
@@ -18,6 +21,7 @@ pub const BUILT_IN_WORKLOADS: [(&str, &str); 8] = [
     ("failures-at-peak", include_str!("../../../../workloads/failures-at-peak.toml")),
     ("opening-contiguous", include_str!("../../../../workloads/opening-contiguous.toml")),
     ("opening-imperfect", include_str!("../../../../workloads/opening-imperfect.toml")),
+    ("opening-multi-leg", include_str!("../../../../workloads/opening-multi-leg.toml")),
     ("overload", include_str!("../../../../workloads/overload.toml")),
 ];
 
@@ -109,8 +113,13 @@ pub struct Phase {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Stream {
-    /// The keyset's name.
+    /// The keyset's name. Empty with `transaction`.
+    #[serde(default)]
     pub keyset: String,
+    /// The entries of each transaction, in place of `keyset` and `mix`.
+    pub transaction: Option<Vec<TransactionEntry>>,
+    /// Makes each transaction a hold.
+    pub hold: Option<Hold>,
     /// Operations per second, all regions together.
     pub rate: f64,
     /// The duration of a linear ramp from zero.
@@ -124,6 +133,7 @@ pub struct Stream {
     #[serde(default)]
     pub zipf: f64,
     /// The weight of each operation.
+    #[serde(default)]
     pub mix: BTreeMap<OperationKind, f64>,
     /// The minimum and maximum units per reserve or release; 1 if omitted.
     pub amount: Option<[u32; 2]>,
@@ -264,6 +274,10 @@ impl Workload {
             for stream in &mut phase.streams {
                 stream.rate *= rate_scale;
                 stream.ramp_s *= time_scale;
+                if let Some(hold) = &mut stream.hold {
+                    hold.ttl_s *= time_scale;
+                    hold.after_s = hold.after_s.map(|after_s| after_s * time_scale);
+                }
             }
             for fault in &mut phase.faults {
                 fault.at_s *= time_scale;
@@ -343,6 +357,19 @@ impl Keyset {
             index /= 10;
         }
         [self.prefix.as_bytes(), &digits].concat().into()
+    }
+}
+
+impl KeySelection {
+    /// Returns the selection, or else all of `keyset`.
+    pub(crate) fn resolve_default(keys: Option<Self>, keyset: &Keyset) -> Self {
+        keys.unwrap_or(Self { first: 0, count: keyset.count, stride: None })
+    }
+
+    pub(crate) fn compute_index(self, position: u64, keyset: &Keyset) -> u64 {
+        let index =
+            u128::from(self.first) + u128::from(position) * u128::from(self.stride.unwrap_or(1));
+        (index % u128::from(keyset.count)) as u64
     }
 }
 

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use epochkv_kv::{MAX_KEY_SIZE, MAX_VALUE_SIZE};
 
 use super::{
-    Fault, FaultAction, INDEX_DIGIT_COUNT, Keyset, KeysetKind, OperationKind, Phase, Scaling,
-    Stream, Workload, WorkloadError,
+    Fault, FaultAction, Hold, INDEX_DIGIT_COUNT, KeySelection, Keyset, KeysetKind, OperationKind,
+    Phase, Scaling, Stream, TransactionEntry, Workload, WorkloadError,
 };
 
 const MAX_KEY_COUNT: u64 = 10u64.pow(INDEX_DIGIT_COUNT as u32);
+/// The most operations in a transaction.
+const MAX_OPERATION_COUNT: usize = 128;
 /// The largest rate, time or weight. It keeps every derived duration representable.
 const MAX_NUMBER: f64 = 1e9;
 /// The shortest period of a delay fault. It bounds the count of changes.
@@ -104,41 +106,112 @@ fn validate_phase(workload: &Workload, phase: &Phase) -> Result<(), String> {
 }
 
 fn validate_stream(workload: &Workload, stream: &Stream) -> Result<(), String> {
-    let keyset_index = workload
-        .find_keyset_index(&stream.keyset)
-        .ok_or_else(|| format!("keyset {:?} is not defined", stream.keyset))?;
     require_non_negative("rate", stream.rate)?;
     require_non_negative("ramp_s", stream.ramp_s)?;
-    require_non_negative("zipf", stream.zipf)?;
     require!(
         (0.0..=1.0).contains(&stream.retry_fraction),
         "retry_fraction {} must be 0 to 1",
         stream.retry_fraction
     );
-    if let Some(keys) = stream.keys {
+    if let Some(regions) = &stream.regions {
+        validate_weights("regions", regions.values())?;
+    }
+    stream.hold.iter().try_for_each(|hold| validate_hold(hold, stream))?;
+    if let Some(entries) = &stream.transaction {
+        let Stream { keyset, mix, keys, zipf, amount, .. } = stream;
+        let has_defaults = keyset.is_empty()
+            && mix.is_empty()
+            && keys.is_none()
+            && *zipf == 0.0
+            && amount.is_none();
+        require!(has_defaults, "transaction excludes keyset, mix, keys, zipf and amount");
+        return validate_transaction(workload, entries);
+    }
+    let keyset = validate_keys(workload, &stream.keyset, stream.keys, stream.zipf, stream.amount)?;
+    validate_weights("mix", stream.mix.values())?;
+    let mut used = stream.mix.iter().filter(|entry| *entry.1 > 0.0);
+    used.try_for_each(|entry| validate_operation(*entry.0, keyset.kind))
+        .map_err(|message| format!("mix {message}"))
+}
+
+/// Checks the parameters that streams and transaction entries share, and returns the keyset.
+fn validate_keys<'a>(
+    workload: &'a Workload,
+    name: &str,
+    keys: Option<KeySelection>,
+    zipf: f64,
+    amount: Option<[u32; 2]>,
+) -> Result<&'a Keyset, String> {
+    let keyset_index = workload
+        .find_keyset_index(name)
+        .ok_or_else(|| format!("keyset {name:?} is not defined"))?;
+    require_non_negative("zipf", zipf)?;
+    if let Some(keys) = keys {
         require!(
             (1..=MAX_KEY_COUNT).contains(&keys.count),
             "keys.count {} must be 1 to {MAX_KEY_COUNT}",
             keys.count
         );
     }
-    if let Some([min, max]) = stream.amount {
+    if let Some([min, max]) = amount {
         require!(0 < min && min <= max, "amount [{min}, {max}] must be positive and ascend");
     }
-    if let Some(regions) = &stream.regions {
-        validate_weights("regions", regions.values())?;
-    }
-    validate_weights("mix", stream.mix.values())?;
-    let kind = workload.keysets[keyset_index].kind;
-    for &operation in stream.mix.iter().filter(|entry| *entry.1 > 0.0).map(|entry| entry.0) {
-        let needs_counter = matches!(operation, OperationKind::Reserve | OperationKind::Release);
-        let is_permitted =
-            operation == OperationKind::Get || needs_counter == (kind == KeysetKind::Counter);
-        require!(
-            is_permitted,
-            "mix operation {operation:?} does not apply to a keyset of kind {kind:?}"
-        );
-    }
+    Ok(&workload.keysets[keyset_index])
+}
+
+fn validate_operation(operation: OperationKind, kind: KeysetKind) -> Result<(), String> {
+    let needs_counter = matches!(operation, OperationKind::Reserve | OperationKind::Release);
+    let is_permitted =
+        operation == OperationKind::Get || needs_counter == (kind == KeysetKind::Counter);
+    require!(is_permitted, "operation {operation:?} does not apply to a keyset of kind {kind:?}");
+    Ok(())
+}
+
+fn validate_transaction(workload: &Workload, entries: &[TransactionEntry]) -> Result<(), String> {
+    let operation_count = entries
+        .iter()
+        .map(|entry| entry.count.map_or(1, |[_, max]| max))
+        .fold(0, usize::saturating_add);
+    require!(
+        (1..=MAX_OPERATION_COUNT).contains(&operation_count),
+        "operation_count {operation_count} must be 1 to {MAX_OPERATION_COUNT}"
+    );
+    entries.iter().enumerate().try_for_each(|(index, entry)| {
+        validate_entry(workload, entry)
+            .map_err(|message| format!("transaction entry {index}: {message}"))
+    })
+}
+
+fn validate_entry(workload: &Workload, entry: &TransactionEntry) -> Result<(), String> {
+    let keyset = validate_keys(workload, &entry.keyset, entry.keys, entry.zipf, entry.amount)?;
+    require!(
+        entry.operation != OperationKind::Cas,
+        "operation Cas is not permitted in a transaction"
+    );
+    validate_operation(entry.operation, keyset.kind)?;
+    let [min, max] = entry.count.unwrap_or([1, 1]);
+    require!(0 < min && min <= max, "count [{min}, {max}] must be positive and ascend");
+    let keys = KeySelection::resolve_default(entry.keys, keyset);
+    let indexes: BTreeSet<_> =
+        (0..keys.count).take(max).map(|position| keys.compute_index(position, keyset)).collect();
+    require!(indexes.len() == max, "count {max} exceeds the {} distinct keys", indexes.len());
+    Ok(())
+}
+
+fn validate_hold(hold: &Hold, stream: &Stream) -> Result<(), String> {
+    let Hold { ttl_s, confirm_fraction, release_fraction, after_s: [min, max] } = *hold;
+    let has_reserve =
+        stream.transaction.iter().flatten().any(|entry| entry.operation == OperationKind::Reserve);
+    require!(has_reserve, "hold requires a transaction with a reserve");
+    require_positive("ttl_s", ttl_s)?;
+    require_non_negative("confirm_fraction", confirm_fraction)?;
+    require_non_negative("release_fraction", release_fraction)?;
+    require!(
+        confirm_fraction + release_fraction <= 1.0,
+        "confirm_fraction {confirm_fraction} plus release_fraction {release_fraction} exceeds 1"
+    );
+    [min, max].into_iter().try_for_each(|after_s| require_non_negative("after_s", after_s))?;
+    require!(min <= max, "after_s [{min}, {max}] must ascend");
     Ok(())
 }
 
