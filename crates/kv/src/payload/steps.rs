@@ -30,15 +30,15 @@ pub(super) fn encode_steps<'a>(
 }
 
 /// Reads at least one step, up to the end of `reader`. `decode_step` gets the flag and the body of each.
-pub(super) fn read_steps<'a, Step>(
+pub(super) fn read_steps<'a, Step, Steps: FromIterator<Step>>(
     mut reader: Reader<'a>,
     mut decode_step: impl FnMut(bool, Reader<'a>) -> Option<Step>,
-) -> Option<Vec<Step>> {
-    let mut steps = Vec::new();
-    while steps.is_empty() || !reader.0.is_empty() {
-        steps.push(decode_step(reader.read_bool()?, Reader(reader.read_sized()?))?);
-    }
-    Some(steps)
+) -> Option<Steps> {
+    let mut read_step =
+        |reader: &mut Reader<'a>| decode_step(reader.read_bool()?, Reader(reader.read_sized()?));
+    let first = read_step(&mut reader);
+    let others = std::iter::from_fn(|| (!reader.0.is_empty()).then(|| read_step(&mut reader)));
+    [first].into_iter().chain(others).collect()
 }
 
 /// Appends the payload of a valid `batch` to `output`.
@@ -72,7 +72,7 @@ impl<'a> BatchView<'a> {
     /// Reads what follows the operation code.
     pub(super) fn read(key: &'a [u8], mut reader: Reader<'a>) -> Option<Self> {
         let permanent_time_s = reader.read_u32()?;
-        let steps = read_steps(reader, |has_permanent_id, mut body| {
+        let steps: Vec<_> = read_steps(reader, |has_permanent_id, mut body| {
             let command = CommandView::read(key, EncodedId::read(&mut body)?, body)?;
             matches!(command.operation, OperationView::Change(_) | OperationView::Resolve)
                 .then_some(BatchStepView { command, has_permanent_id })

@@ -7,6 +7,8 @@
 //!
 //! The steps of a part have no request IDs, and their flag is `is_required`.
 
+use smallvec::SmallVec;
+
 use super::steps::{encode_steps, read_steps};
 use super::{
     Change, KIND_MASK, OperationView, PART, SETTLE, append_postcard, encode_header, read_operation,
@@ -52,8 +54,8 @@ pub(crate) struct PartView<'a> {
     pub attempt: Option<Attempt>,
     pub fingerprint: u64,
     pub returns_values: bool,
-    pub other_keys: Vec<&'a [u8]>,
-    pub operations: Vec<PartOperationView<'a>>,
+    pub other_keys: SmallVec<[&'a [u8]; 4]>,
+    pub operations: SmallVec<[PartOperationView<'a>; 1]>,
 }
 
 pub(crate) struct PartOperationView<'a> {

@@ -4,9 +4,9 @@
 //! Beyond it, only bounds of a counter are known, which suffice for most votes. Whatever an evaluation reports is final:
 //! more knowledge only fills in what was `None`.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::bounds::{CounterBounds, find_early_vote};
 use super::{AttemptKnowledge, IdState, QueueEntry, QueuedId, StoredResult, Vote};
@@ -18,6 +18,8 @@ use crate::payload::{Change, CommandView, OperationView, PartView, PayloadView};
 use crate::{Attempt, AttemptOutcome, CommandOutcome, ReadResult, WriteResult, WriteStatus};
 
 type KnowledgeSource<'a> = &'a dyn Fn(Attempt) -> AttemptKnowledge;
+/// For each request ID of an entry, the record that the earlier entries store.
+type EarlierResults<'a> = SmallVec<[Option<&'a StoredResult>; 1]>;
 
 /// What an entry does to a request ID that had no record.
 #[derive(Clone, Debug)]
@@ -43,9 +45,9 @@ pub struct EntryEvaluation {
     /// Whether this is a part that votes, and whose outcome is unknown.
     pub awaits_outcome: bool,
     /// The state after each change of the key.
-    pub(crate) changes: Vec<ReadResult>,
-    /// By request ID, with the index of that ID in the entry.
-    id_uses: BTreeMap<Bytes, (usize, IdUse)>,
+    pub(crate) changes: SmallVec<[ReadResult; 1]>,
+    /// In the order of the request IDs, each with its index in the entry.
+    id_uses: SmallVec<[(Bytes, usize, IdUse); 1]>,
     /// Only beyond the cursor.
     bounds_after: Option<CounterBounds>,
 }
@@ -53,7 +55,7 @@ pub struct EntryEvaluation {
 impl EntryEvaluation {
     /// Iterates over the request records that the entry stores, each with the index of its ID in the entry.
     pub(crate) fn iter_records(&self) -> impl Iterator<Item = (usize, &StoredResult)> {
-        self.id_uses.values().filter_map(|(index, id_use)| match id_use {
+        self.id_uses.iter().filter_map(|(_, index, id_use)| match id_use {
             IdUse::Stored(stored) => Some((*index, stored)),
             IdUse::StoredIfAborted(..) | IdUse::Undecided => None,
         })
@@ -61,7 +63,16 @@ impl EntryEvaluation {
 
     /// The first record of an ID stays, as in the store.
     fn use_id(&mut self, entry: &QueueEntry, index: usize, id_use: IdUse) {
-        self.id_uses.entry(entry.ids[index].id.clone()).or_insert((index, id_use));
+        let id = &entry.ids[index].id;
+        if let Err(position) = self.find_id_use(id) {
+            self.id_uses.insert(position, (id.clone(), index, id_use));
+        }
+    }
+
+    fn find_id_use(&self, id: &Bytes) -> Result<&IdUse, usize> {
+        self.id_uses
+            .binary_search_by_key(&id, |(id, ..)| id)
+            .map(|position| &self.id_uses[position].2)
     }
 }
 
@@ -74,13 +85,13 @@ pub struct QueueEvaluator {
     /// `None` beyond the cursor.
     state: Option<ReadResult>,
     bounds: Option<CounterBounds>,
-    id_uses: BTreeMap<Bytes, IdUse>,
+    id_uses: FxHashMap<Bytes, IdUse>,
 }
 
 impl QueueEvaluator {
     /// Starts before the first entry, where the key has `state`.
     pub fn new(state: ReadResult) -> Self {
-        Self { state: Some(state), bounds: None, id_uses: BTreeMap::new() }
+        Self { state: Some(state), bounds: None, id_uses: FxHashMap::default() }
     }
 
     /// Moves past the next entry, whose `evaluation` is from [`Self::evaluate_entry`].
@@ -92,12 +103,12 @@ impl QueueEvaluator {
     /// Starts after the entry that has `evaluation`, without the request IDs of any entry.
     pub(super) fn resume_after(evaluation: &EntryEvaluation) -> Self {
         let (state, bounds) = (evaluation.state_after.clone(), evaluation.bounds_after);
-        Self { state, bounds, id_uses: BTreeMap::new() }
+        Self { state, bounds, id_uses: FxHashMap::default() }
     }
 
     /// Takes what an earlier entry does to its request IDs from its `evaluation`.
     pub(super) fn record_id_uses(&mut self, evaluation: &EntryEvaluation) {
-        for (id, (_, id_use)) in &evaluation.id_uses {
+        for (id, _, id_use) in &evaluation.id_uses {
             self.id_uses.insert(id.clone(), id_use.clone());
         }
     }
@@ -113,7 +124,7 @@ impl QueueEvaluator {
         get_knowledge: &dyn Fn(Attempt) -> AttemptKnowledge,
     ) -> EntryEvaluation {
         let payload = PayloadView::decode(&entry.payload).expect("a queued payload is valid");
-        let earlier_results: Option<Vec<_>> = entry
+        let earlier_results: Option<EarlierResults> = entry
             .ids
             .iter()
             .map(|queued| self.find_earlier_result(&queued.id, get_knowledge))
@@ -323,7 +334,7 @@ fn answer_used_id(
 struct StepExecutor<'a> {
     entry: &'a QueueEntry,
     /// For each ID of the entry.
-    earlier_results: Vec<Option<&'a StoredResult>>,
+    earlier_results: EarlierResults<'a>,
     state: ReadResult,
     evaluation: EntryEvaluation,
 }
@@ -351,8 +362,8 @@ impl StepExecutor<'_> {
         let Some(queued) = self.entry.ids.get(index) else {
             return self.execute_operation(&command.operation);
         };
-        let earlier_result = match self.evaluation.id_uses.get(&queued.id) {
-            Some((_, IdUse::Stored(stored))) => Some(stored),
+        let earlier_result = match self.evaluation.find_id_use(&queued.id) {
+            Ok(IdUse::Stored(stored)) => Some(stored),
             _ => self.earlier_results[index],
         };
         let fingerprint = command.compute_fingerprint();

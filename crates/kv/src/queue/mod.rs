@@ -11,6 +11,8 @@ mod evaluator;
 mod view;
 mod votes;
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +67,7 @@ pub(crate) struct QueuedId {
 pub struct QueueEntry {
     pub(crate) outcome: Option<AttemptOutcome>,
     /// One for each item of [`PayloadView::list_recorded_ids`].
-    pub(crate) ids: Vec<QueuedId>,
+    pub(crate) ids: Arc<[QueuedId]>,
     pub(crate) payload: Bytes,
 }
 
@@ -97,6 +99,19 @@ impl QueueEntry {
     /// Returns the outcome that a `Settle` has given to this part.
     pub fn get_logged_outcome(&self) -> Option<AttemptOutcome> {
         self.outcome
+    }
+
+    /// Gives each fresh request ID the record that `find_result` returns for it.
+    fn adopt_stored_results<'a>(
+        &mut self,
+        find_result: impl Fn(&[u8]) -> Option<&'a StoredResult>,
+    ) {
+        for index in 0..self.ids.len() {
+            let QueuedId { id, state, .. } = &self.ids[index];
+            if let Some(stored) = find_result(id).filter(|_| *state == IdState::Fresh) {
+                Arc::make_mut(&mut self.ids)[index].state = IdState::Stored(stored.clone());
+            }
+        }
     }
 
     /// Returns the header, if this is a part with an attempt.
@@ -145,11 +160,11 @@ pub enum QueueEvent {
         /// The attempt that a retry must exceed.
         key_timestamp: Attempt,
     },
-    /// A queued part has got its outcome.
-    OutcomeLogged(Attempt, AttemptOutcome),
+    /// These queued parts have got their outcomes.
+    OutcomesLogged(Vec<(Attempt, AttemptOutcome)>),
     /// [`KeyQueue::drain_entries`] has removed these entries, with only the logged outcomes.
     Drained(Vec<DrainedEntry>),
-    /// The retained outcomes of these attempts, if any, have been removed.
+    /// The retained outcomes of these attempts, which are in ascending order, have been removed if they existed.
     Forgotten(Vec<Attempt>),
     /// A read part has found no queue, and has executed at once.
     ReadExecuted(Attempt, WriteResult),
@@ -178,12 +193,15 @@ pub fn evaluate_queue(
 }
 
 impl KeyQueue {
-    /// Repeats a [`QueueEvent::OutcomeLogged`] on this copy.
-    pub fn set_logged_outcome(&mut self, attempt: Attempt, outcome: AttemptOutcome) {
-        if let Ok(index) = self.entries.binary_search_by_key(&attempt.into(), |&(number, _)| number)
-        {
-            self.entries[index].1.outcome = Some(outcome);
-        }
+    /// Gives `outcome` to the part of `attempt`. Returns whether that is queued, and had none.
+    pub fn set_logged_outcome(&mut self, attempt: Attempt, outcome: AttemptOutcome) -> bool {
+        let index = self.entries.binary_search_by_key(&attempt.into(), |&(number, _)| number);
+        let entry = index.ok().map(|index| &mut self.entries[index].1);
+        // A void that follows from `Unclear` may come after the true outcome.
+        entry
+            .filter(|entry| entry.outcome.is_none())
+            .map(|entry| entry.outcome = Some(outcome))
+            .is_some()
     }
 
     /// Removes the entries before the first voting part whose outcome is neither logged nor known, and applies them to
@@ -192,28 +210,26 @@ impl KeyQueue {
         &mut self,
         get_knowledge: impl Fn(Attempt) -> AttemptKnowledge,
     ) -> Vec<DrainedEntry> {
-        let (mut evaluator, mut evaluations) =
-            (QueueEvaluator::new(self.state.clone()), Vec::new());
-        for (_, entry) in &self.entries {
+        let logged_count = self.entries.iter().filter(|(_, entry)| entry.outcome.is_some()).count();
+        let (mut evaluator, mut drained) =
+            (QueueEvaluator::new(self.state.clone()), Vec::with_capacity(logged_count));
+        for (number, entry) in &self.entries {
             let evaluation = evaluator.evaluate_entry(entry, &get_knowledge);
-            let Some(state) =
-                evaluation.state_after.as_ref().filter(|_| !evaluation.awaits_outcome)
-            else {
+            if evaluation.state_after.is_none() || evaluation.awaits_outcome {
                 break;
-            };
-            self.state = state.clone();
-            evaluator.pass_entry(&evaluation);
-            evaluations.push(evaluation);
-        }
-        let remaining_ids =
-            self.entries[evaluations.len()..].iter_mut().flat_map(|(_, entry)| &mut entry.ids);
-        for queued in remaining_ids.filter(|queued| queued.state == IdState::Fresh) {
-            if let Some(stored) = evaluator.find_stored_result(&queued.id) {
-                queued.state = IdState::Stored(stored.clone());
             }
+            if drained.len() + 1 < self.entries.len() {
+                evaluator.pass_entry(&evaluation);
+            }
+            drained.push(DrainedEntry { number: *number, entry: entry.clone(), evaluation });
         }
-        (self.entries.drain(..evaluations.len()).zip(evaluations))
-            .map(|((number, entry), evaluation)| DrainedEntry { number, entry, evaluation })
-            .collect()
+        let Some(last) = drained.last() else { return drained };
+        self.state = last.evaluation.state_after.clone().expect("a drained entry has a state");
+        self.entries.drain(..drained.len());
+        for (_, entry) in &mut self.entries {
+            // The request record of a drained entry can expire before the next drain.
+            entry.adopt_stored_results(|id| evaluator.find_stored_result(id));
+        }
+        drained
     }
 }

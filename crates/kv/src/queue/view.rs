@@ -11,8 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::bounds::find_early_vote;
 use super::{
-    AttemptKnowledge, DrainedEntry, EntryEvaluation, EntryNumber, IdState, QueueEntry,
-    QueueEvaluator, Vote,
+    AttemptKnowledge, DrainedEntry, EntryEvaluation, EntryNumber, QueueEntry, QueueEvaluator, Vote,
 };
 use crate::payload::PayloadView;
 use crate::{Attempt, AttemptOutcome, ReadResult};
@@ -123,7 +122,7 @@ impl<Data> QueueView<Data> {
         data: Data,
     ) -> ViewPosition {
         let (position, mut shares_id) = (self.get_positions().end, false);
-        for queued in &entry.ids {
+        for queued in entry.ids.iter() {
             let positions = self.id_positions.entry(xxh3_64(&queued.id)).or_default();
             match positions.last() {
                 Some(&last) if last == position => continue,
@@ -156,7 +155,7 @@ impl<Data> QueueView<Data> {
         true
     }
 
-    /// Repeats a [`QueueEvent::OutcomeLogged`](super::QueueEvent::OutcomeLogged).
+    /// Repeats one item of a [`QueueEvent::OutcomesLogged`](super::QueueEvent::OutcomesLogged).
     ///
     /// # Panics
     ///
@@ -273,7 +272,7 @@ impl<Data> QueueView<Data> {
         );
         self.state = expected.state_after.clone().expect("a drained entry has a state");
         self.start += 1;
-        for queued in &entry.entry.ids {
+        for queued in entry.entry.ids.iter() {
             let hash = xxh3_64(&queued.id);
             if let Some(mut positions) = self.id_positions.remove(&hash) {
                 positions.retain(|other| *other != position);
@@ -294,12 +293,8 @@ impl<Data> QueueView<Data> {
         for (index, stored) in drained.evaluation.iter_records() {
             let id = &drained.entry.ids[index].id;
             for &position in self.id_positions.get(&xxh3_64(id)).into_iter().flatten() {
-                let later_ids = self.entries[position - self.start].entry.ids.iter_mut();
-                for later in
-                    later_ids.filter(|later| later.id == id && later.state == IdState::Fresh)
-                {
-                    later.state = IdState::Stored(stored.clone());
-                }
+                let entry = &mut self.entries[position - self.start].entry;
+                entry.adopt_stored_results(|other| (other == id).then_some(stored));
             }
         }
     }

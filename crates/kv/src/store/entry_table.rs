@@ -1,5 +1,7 @@
 //! The queues and the retained outcomes of a range.
 //!
+//! Their entries live for about a second and are read several times, so they stay decoded. An export has this encoding:
+//!
 //! ```text
 //! key:   size | command key | attempt | offset (u32 BE)
 //! value: postcard encoding
@@ -7,31 +9,46 @@
 //!
 //! A delta cannot delete entries, so it has them all, and replaces the table.
 
-use std::collections::BTreeSet;
-use std::marker::PhantomData;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::table::{StoreTable, partition_table, section_tags};
+use super::table::{StoreTable, section_tags};
 use crate::codec::{Reader, Writer};
 use crate::packed_map::{Entry, KeyBuffer, PackedMap, Page};
 use crate::payload::PayloadView;
+use crate::queue::IdState;
 use crate::{Attempt, EntryNumber, MAX_KEY_SIZE, QueueEntry, RestoredRecord, RetainedOutcome};
 
-/// It follows the encoding of every [`EntryNumber`].
-const NUMBER_LIMIT: [u8; 29] = [0xff; 29];
+/// What an entry counts for beside its key and its value's contents. Like the next constant, it is near the true size.
+const ENTRY_OVERHEAD_SIZE: usize = 96;
+const QUEUED_ID_SIZE: usize = 112;
 
 /// The value of an [`EntryTable`].
-pub(super) trait TableValue: Serialize + DeserializeOwned + Sync {
+pub(super) trait TableValue: Clone + Serialize + DeserializeOwned + Send + Sync {
     const SECTION_TAG: u8;
+
+    /// Returns the size of its contents.
+    fn get_size(&self) -> usize;
 
     fn is_valid(&self) -> bool;
 }
 
 impl TableValue for QueueEntry {
     const SECTION_TAG: u8 = section_tags::QUEUES;
+
+    fn get_size(&self) -> usize {
+        let stored_results = self.ids.iter().filter_map(|queued| match &queued.state {
+            IdState::Stored(stored) => stored.result.previous_value.as_ref(),
+            IdState::Fresh | IdState::Expired => None,
+        });
+        self.payload.len()
+            + QUEUED_ID_SIZE * self.ids.len()
+            + stored_results.map(Bytes::len).sum::<usize>()
+    }
 
     fn is_valid(&self) -> bool {
         PayloadView::decode(&self.payload).is_some_and(|payload| {
@@ -46,32 +63,36 @@ impl TableValue for QueueEntry {
 impl TableValue for RetainedOutcome {
     const SECTION_TAG: u8 = section_tags::RETAINED_OUTCOMES;
 
+    fn get_size(&self) -> usize {
+        self.other_keys.iter().map(|key| size_of_val(key) + key.len()).sum()
+    }
+
     fn is_valid(&self) -> bool {
         self.other_keys.iter().all(|key| key.len() <= MAX_KEY_SIZE)
     }
 }
 
+/// The entries of one key, in ascending order.
+type Entries<Value> = Vec<(EntryNumber, Value)>;
+
 #[derive(Clone)]
 pub(super) struct EntryTable<Value> {
-    map: PackedMap,
-    value_type: PhantomData<Value>,
+    /// The keys with entries. A clone shares it until the next change. `None` while there is no entry.
+    keys: Option<Arc<FxHashMap<Bytes, Entries<Value>>>>,
+    /// The sum of [`measure_entries`] over the keys.
+    size: u64,
 }
 
 impl<Value> Default for EntryTable<Value> {
     fn default() -> Self {
-        Self { map: PackedMap::default(), value_type: PhantomData }
+        Self { keys: None, size: 0 }
     }
 }
 
-fn encode_bound(key: &[u8], suffix: &[u8]) -> KeyBuffer {
+fn encode_table_key(key: &[u8], number: EntryNumber) -> KeyBuffer {
     let mut table_key = KeyBuffer::new();
     table_key.write_sized(key);
-    table_key.write_slice(suffix);
-    table_key
-}
-
-fn encode_table_key(key: &[u8], number: EntryNumber) -> KeyBuffer {
-    let mut table_key = encode_bound(key, &number.attempt.encode());
+    table_key.write_slice(&number.attempt.encode());
     table_key.write_slice(&number.offset.to_be_bytes());
     table_key
 }
@@ -83,75 +104,71 @@ fn decode_table_key(table_key: &[u8]) -> Option<(&[u8], EntryNumber)> {
     Some((key, EntryNumber { attempt, offset: u32::from_be_bytes(reader.0.try_into().ok()?) }))
 }
 
-/// Returns the number of `entry`, if it belongs to `key`.
-fn find_entry_number(entry: Entry, key: &[u8]) -> Option<EntryNumber> {
-    decode_table_key(&entry.copy_key()).filter(|&(other, _)| other == key).map(|(_, number)| number)
+fn measure_entries<Value: TableValue>(key: &[u8], entries: &[(EntryNumber, Value)]) -> u64 {
+    entries
+        .iter()
+        .map(|(_, value)| (ENTRY_OVERHEAD_SIZE + key.len() + value.get_size()) as u64)
+        .sum()
 }
 
-fn decode_stored_value<Value: TableValue>(bytes: &[u8]) -> Value {
-    postcard::from_bytes(bytes).expect("a stored entry is valid")
+fn find_index<Value>(entries: &Entries<Value>, number: EntryNumber) -> Result<usize, usize> {
+    match entries.last() {
+        Some(&(last, _)) if last < number => Err(entries.len()),
+        _ => entries.binary_search_by_key(&number, |&(number, _)| number),
+    }
 }
 
 impl<Value: TableValue> EntryTable<Value> {
-    pub fn find_value(&self, key: &[u8], number: EntryNumber) -> Option<Value> {
-        let position = self.map.find_position(&encode_table_key(key, number));
-        self.map.get_value(position).map(|(bytes, _)| decode_stored_value(bytes))
+    /// Returns the entries of `key`, in ascending order.
+    #[inline]
+    pub fn get_values(&self, key: &[u8]) -> &[(EntryNumber, Value)] {
+        self.keys.as_ref().and_then(|keys| keys.get(key)).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn find_value(&self, key: &[u8], number: EntryNumber) -> Option<&Value> {
+        let entries = self.keys.as_ref()?.get(key)?;
+        Some(&entries[find_index(entries, number).ok()?].1)
     }
 
     #[inline]
     pub fn find_last_number(&self, key: &[u8]) -> Option<EntryNumber> {
-        if self.map.get_size() == 0 { None } else { self.search_last_number(key) }
+        self.get_values(key).last().map(|&(number, _)| number)
     }
 
-    #[inline(never)]
-    fn search_last_number(&self, key: &[u8]) -> Option<EntryNumber> {
-        find_entry_number(self.map.find_entry_before(&encode_bound(key, &NUMBER_LIMIT))?, key)
-    }
-
-    pub fn list_values(&self, key: &[u8]) -> Vec<(EntryNumber, Value)> {
-        (self.map.iter_entries_from(&encode_bound(key, &[])))
-            .map_while(|(entry, _)| {
-                Some((find_entry_number(entry, key)?, decode_stored_value(entry.value)))
-            })
-            .collect()
-    }
-
-    /// Iterates over the keys that have entries, by size and then by bytes. It reads one entry per key.
+    /// Iterates over the keys that have entries, in no useful order.
     pub fn iter_keys(&self) -> impl Iterator<Item = Bytes> {
-        let find_key =
-            |start: &[u8]| Some(self.copy_command_key(self.map.iter_entries_from(start).next()?.0));
-        std::iter::successors(find_key(&[]), move |key| find_key(&encode_bound(key, &NUMBER_LIMIT)))
+        self.keys.iter().flat_map(|keys| keys.keys().cloned())
     }
 
-    pub fn put_value(&mut self, key: &[u8], number: EntryNumber, value: &Value) {
-        let bytes = postcard::to_extend(value, Vec::with_capacity(256))
-            .expect("encoding to a Vec cannot fail");
-        self.map.put_entry(&encode_table_key(key, number), &bytes);
+    pub fn put_value(&mut self, key: &[u8], number: EntryNumber, value: Value) {
+        let (keys, entry) = (Arc::make_mut(self.keys.get_or_insert_default()), [(number, value)]);
+        self.size += measure_entries(key, &entry);
+        let Some(entries) = keys.get_mut(key) else {
+            keys.insert(Bytes::copy_from_slice(key), entry.into());
+            return;
+        };
+        let replaced =
+            find_index(entries, number).map_or_else(|index| index..index, |index| index..index + 1);
+        self.size -= measure_entries(key, &entries[replaced.clone()]);
+        entries.splice(replaced, entry);
     }
 
-    /// Removes the entries of `key` that belong to `attempts`. It copies a page once per run of adjacent entries.
-    pub fn remove_attempts(&mut self, key: &[u8], attempts: &[Attempt]) {
-        let attempts = BTreeSet::from_iter(attempts.iter().copied());
-        let (Some(&first), Some(&last)) = (attempts.first(), attempts.last()) else { return };
-        let entries = self.map.iter_entries_from(&encode_table_key(key, first.into()));
-        let numbers = Vec::from_iter(
-            (entries.map_while(|(entry, _)| {
-                find_entry_number(entry, key).filter(|number| number.attempt <= last)
-            }))
-            .map(|number| attempts.contains(&number.attempt).then_some(number)),
-        );
-        for run in numbers.split(Option::is_none) {
-            if let (Some(&Some(first)), Some(&Some(last))) = (run.first(), run.last()) {
-                self.remove_values(key, first, last);
-            }
+    /// Lets `update` change or remove the entries of `key`, if it has any. It takes time linear in their count.
+    pub fn update_values<R>(
+        &mut self,
+        key: &[u8],
+        update: impl FnOnce(&mut Entries<Value>) -> R,
+    ) -> Option<R> {
+        let keys = Arc::make_mut(self.keys.as_mut()?);
+        let entries = keys.get_mut(key)?;
+        self.size -= measure_entries(key, entries);
+        let result = update(entries);
+        self.size += measure_entries(key, entries);
+        if entries.is_empty() {
+            keys.remove(key);
+            self.keys.take_if(|keys| keys.is_empty());
         }
-    }
-
-    /// Removes the entries of `key` from `first` to `last`, inclusive.
-    pub fn remove_values(&mut self, key: &[u8], first: EntryNumber, last: EntryNumber) {
-        let mut end = encode_table_key(key, last);
-        end.push(0);
-        self.map.remove_interval(&encode_table_key(key, first), &end);
+        Some(result)
     }
 }
 
@@ -161,11 +178,24 @@ impl<Value: TableValue> StoreTable for EntryTable<Value> {
     }
 
     fn get_size(&self) -> u64 {
-        self.map.get_size()
+        self.size
     }
 
     fn export_map(&self) -> PackedMap {
-        self.map.clone()
+        let mut encoded = Vec::new();
+        for (key, entries) in self.keys.iter().flat_map(|keys| keys.iter()) {
+            encoded.extend(entries.iter().map(|(number, value)| {
+                let bytes =
+                    postcard::to_extend(value, Vec::new()).expect("encoding to a Vec cannot fail");
+                (encode_table_key(key, *number).to_vec(), bytes)
+            }));
+        }
+        encoded.sort_unstable();
+        let mut map = PackedMap::default();
+        map.append_entries(&Vec::from_iter(
+            encoded.iter().map(|(key, value)| Entry::new(key, value)),
+        ));
+        map
     }
 
     fn copy_command_key(&self, entry: Entry) -> Bytes {
@@ -184,7 +214,15 @@ impl<Value: TableValue> StoreTable for EntryTable<Value> {
     }
 
     fn load_entries(&mut self, entries: &[Entry]) {
-        self.map.put_entries(entries);
+        for entry in entries {
+            let table_key = entry.copy_key();
+            let (key, number) = decode_table_key(&table_key).expect("the table key is valid");
+            self.put_value(
+                key,
+                number,
+                postcard::from_bytes(entry.value).expect("the value is valid"),
+            );
+        }
     }
 
     /// A backup is taken from stores whose queues have been evaluated together and drained.
@@ -193,8 +231,12 @@ impl<Value: TableValue> StoreTable for EntryTable<Value> {
     }
 
     fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
-        partition_table(self, split_keys)
-            .into_iter()
-            .map(|map| Self { map, value_type: PhantomData })
+        let mut parts = vec![Self::default(); split_keys.len() + 1];
+        for (key, entries) in self.keys.iter().flat_map(|keys| keys.iter()) {
+            let part = &mut parts[split_keys.partition_point(|split_key| split_key <= key)];
+            part.size += measure_entries(key, entries);
+            Arc::make_mut(part.keys.get_or_insert_default()).insert(key.clone(), entries.clone());
+        }
+        parts.into_iter()
     }
 }

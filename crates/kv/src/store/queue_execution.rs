@@ -1,5 +1,7 @@
 //! The execution of parts, of `Settle`, and of every command on a key that has a queue.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,8 +14,8 @@ use crate::records::KeyRecord;
 use crate::request_id::EncodedId;
 use crate::{
     ApplySink, Attempt, AttemptKnowledge, AttemptOutcome, CommandOutcome, CommandTime,
-    DrainedEntry, EntryEvaluation, EntryNumber, KeyChange, PartHeader, QueueEntry, QueueEvaluator,
-    QueueEvent, RetainedOutcome, Settle,
+    DrainedEntry, EntryEvaluation, EntryNumber, KeyChange, KeyQueue, PartHeader, QueueEntry,
+    QueueEvaluator, QueueEvent, ReadResult, RetainedOutcome, Settle,
 };
 
 /// Maxima and a count over all keys of a range. No command reads them, so the order across keys does not matter.
@@ -79,13 +81,13 @@ impl Store {
             }
             return outcome;
         };
-        self.queues.put_value(key, number, &entry);
+        self.queues.put_value(key, number, entry.clone());
         let initial_state = last_number.is_none().then(|| self.get(key));
         sink.push_queue_event(key, QueueEvent::Joined { number, entry, initial_state });
         CommandOutcome::Queued(number)
     }
 
-    fn check_queued_ids(&mut self, payload: &PayloadView, time: CommandTime) -> Vec<QueuedId> {
+    fn check_queued_ids(&mut self, payload: &PayloadView, time: CommandTime) -> Arc<[QueuedId]> {
         let key = payload.get_key();
         let check_id = |(index, (id, is_resolve))| {
             let time = match payload {
@@ -112,10 +114,26 @@ impl Store {
         horizon_s: u32,
         sink: &mut dyn ApplySink,
     ) {
-        if let Some(state) = evaluation.changes.last() {
+        self.store_state(key, evaluation.changes.last(), horizon_s);
+        self.store_records(key, entry, evaluation, horizon_s, sink);
+    }
+
+    fn store_state(&mut self, key: &[u8], state: Option<&ReadResult>, horizon_s: u32) {
+        if let Some(state) = state {
             let record = KeyRecord { stamp_s: horizon_s, ..state.into() };
             self.keys.put(self.keys.get_map().find_position(key), key, record);
         }
+    }
+
+    /// Reports the changes of `entry`, and writes its request records.
+    fn store_records(
+        &mut self,
+        key: &[u8],
+        entry: &QueueEntry,
+        evaluation: &EntryEvaluation,
+        horizon_s: u32,
+        sink: &mut dyn ApplySink,
+    ) {
         for state in &evaluation.changes {
             sink.push_change(KeyChange {
                 key,
@@ -143,56 +161,80 @@ impl Store {
             // A higher timestamp fences the attempt too.
             _ = self.keys.raise_timestamp(key, fence, horizon_s);
         }
-        for &(attempt, outcome) in &settle.outcomes {
-            // A void that follows from `Unclear` may come after the true outcome.
-            if let Some(entry) =
-                self.queues.find_value(key, attempt.into()).filter(|entry| entry.outcome.is_none())
-            {
-                self.queues.put_value(
-                    key,
-                    attempt.into(),
-                    &QueueEntry { outcome: Some(outcome), ..entry },
-                );
-                sink.push_queue_event(key, QueueEvent::OutcomeLogged(attempt, outcome));
+        let mut forgotten = settle.forgotten.clone();
+        forgotten.sort_unstable();
+        let is_forgotten = |attempt| forgotten.binary_search(&attempt).is_ok();
+        if !forgotten.is_empty() {
+            self.retained.update_values(key, |retained| {
+                retained.retain(|(number, _)| !is_forgotten(number.attempt))
+            });
+        }
+        let drained = self.update_queue(key, settle, sink);
+        if !drained.is_empty() {
+            self.store_drained_entries(key, &drained, horizon_s, sink);
+            for DrainedEntry { number, entry, .. } in &drained {
+                // The key that logs an outcome last needs no second `Settle` to forget it.
+                if let Some(outcome) =
+                    entry.outcome.filter(|&outcome| outcome != AttemptOutcome::Void)
+                    && !is_forgotten(number.attempt)
+                    && let Some(PartHeader { other_keys, .. }) = entry.find_part_header()
+                {
+                    self.retained.put_value(key, *number, RetainedOutcome { outcome, other_keys });
+                }
             }
+            sink.push_queue_event(key, QueueEvent::Drained(drained));
         }
-        if settle.drains {
-            self.drain_queue(key, horizon_s, sink);
-        }
-        // The key that logs an outcome last needs no second `Settle` to forget it.
-        if !settle.forgotten.is_empty() {
-            self.retained.remove_attempts(key, &settle.forgotten);
-            sink.push_queue_event(key, QueueEvent::Forgotten(settle.forgotten.clone()));
+        if !forgotten.is_empty() {
+            sink.push_queue_event(key, QueueEvent::Forgotten(forgotten));
         }
     }
 
-    fn drain_queue(&mut self, key: &[u8], horizon_s: u32, sink: &mut dyn ApplySink) {
-        let mut queue = self.copy_queue(key);
-        let drained = queue.drain_entries(|_| AttemptKnowledge::Undecided);
-        let (Some(first), Some(last)) = (drained.first(), drained.last()) else { return };
-        self.queues.remove_values(key, first.number, last.number);
-        for (number, entry) in &queue.entries {
-            // It may have got the result of a drained entry, whose request record can expire before the next drain.
-            if entry.ids.iter().any(|queued| matches!(queued.state, IdState::Stored(_))) {
-                self.queues.put_value(key, *number, entry);
+    /// Logs the outcomes of `settle` in the queue of `key`. Returns the entries that it then drains.
+    fn update_queue(
+        &mut self,
+        key: &[u8],
+        settle: &Settle,
+        sink: &mut dyn ApplySink,
+    ) -> Vec<DrainedEntry> {
+        if settle.outcomes.is_empty() && !settle.drains {
+            return Vec::new();
+        }
+        let state = self.get(key);
+        let update = |entries: &mut Vec<_>| {
+            let mut queue = KeyQueue { state, entries: std::mem::take(entries) };
+            let mut logged = settle.outcomes.clone();
+            logged.retain(|&(attempt, outcome)| queue.set_logged_outcome(attempt, outcome));
+            if !logged.is_empty() {
+                sink.push_queue_event(key, QueueEvent::OutcomesLogged(logged));
+            }
+            let drained = if settle.drains {
+                queue.drain_entries(|_| AttemptKnowledge::Undecided)
+            } else {
+                Vec::new()
+            };
+            *entries = queue.entries;
+            drained
+        };
+        self.queues.update_values(key, update).unwrap_or_default()
+    }
+
+    fn store_drained_entries(
+        &mut self,
+        key: &[u8],
+        drained: &[DrainedEntry],
+        horizon_s: u32,
+        sink: &mut dyn ApplySink,
+    ) {
+        let last_change =
+            drained.iter().rev().find_map(|drained| drained.evaluation.changes.last());
+        self.store_state(key, last_change, horizon_s);
+        for DrainedEntry { number, entry, evaluation } in drained {
+            self.store_records(key, entry, evaluation, horizon_s, sink);
+            if entry.outcome.is_some() {
+                self.progress.drained_timestamp =
+                    self.progress.drained_timestamp.max(Some(number.attempt));
+                self.progress.drained_count += 1;
             }
         }
-        for DrainedEntry { number, entry, evaluation } in &drained {
-            self.store_evaluation(key, entry, evaluation, horizon_s, sink);
-            let Some(outcome) = entry.outcome else { continue };
-            self.progress.drained_timestamp =
-                self.progress.drained_timestamp.max(Some(number.attempt));
-            self.progress.drained_count += 1;
-            if let Some(header) =
-                entry.find_part_header().filter(|_| outcome != AttemptOutcome::Void)
-            {
-                self.retained.put_value(
-                    key,
-                    *number,
-                    &RetainedOutcome { outcome, other_keys: header.other_keys },
-                );
-            }
-        }
-        sink.push_queue_event(key, QueueEvent::Drained(drained));
     }
 }

@@ -25,7 +25,7 @@ impl Store {
         let mut id = Vec::new();
         EncodedId::write(&normalize_request_id(request_id), &mut id);
         let has_id = |entry: &QueueEntry| entry.ids.iter().any(|queued| queued.id == id);
-        self.queues.list_values(key).iter().any(|(_, entry)| has_id(entry))
+        self.queues.get_values(key).iter().any(|(_, entry)| has_id(entry))
     }
 
     /// Iterates over the keys that have a queue, in no useful order.
@@ -40,15 +40,15 @@ impl Store {
 
     /// Returns the queue of `key`, which may be empty.
     pub fn copy_queue(&self, key: &[u8]) -> KeyQueue {
-        KeyQueue { state: self.get(key), entries: self.queues.list_values(key) }
+        KeyQueue { state: self.get(key), entries: self.queues.get_values(key).to_vec() }
     }
 
     /// Returns the retained outcomes of `key`, in ascending order.
     pub fn list_retained_outcomes(&self, key: &[u8]) -> Vec<(Attempt, RetainedOutcome)> {
         self.retained
-            .list_values(key)
-            .into_iter()
-            .map(|(number, retained)| (number.attempt, retained))
+            .get_values(key)
+            .iter()
+            .map(|(number, retained)| (number.attempt, retained.clone()))
             .collect()
     }
 

@@ -15,7 +15,7 @@ pub(super) trait StoreTable: Sync {
     /// Returns the size of the entries with their overhead, in constant time.
     fn get_size(&self) -> u64;
 
-    /// Returns all entries. The result shares its pages with the table.
+    /// Returns all entries. The result shares its pages with a table that has pages.
     fn export_map(&self) -> PackedMap;
 
     /// Returns the command key of a stored `entry`.

@@ -31,6 +31,7 @@ impl PartResultWriter {
             .previous_value
             .take_if(|value| Some(&*value) == self.last_value.as_ref())
             .is_some();
+        self.encoded.reserve(MAX_RESULT_OVERHEAD_BYTES / 2);
         self.encoded =
             postcard::to_extend(&(&result, is_repeated), std::mem::take(&mut self.encoded))
                 .expect("encoding to a Vec cannot fail");

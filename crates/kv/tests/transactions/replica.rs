@@ -164,10 +164,13 @@ impl Replica {
                 self.queue.entries.push((number, entry));
             }
             QueueEvent::Rejected { header, .. } => self.record_own_vote(header, Vote::Void),
-            QueueEvent::OutcomeLogged(attempt, outcome) => {
-                self.queue.set_logged_outcome(attempt, outcome);
-                self.view.set_logged_outcome(self.view.find_position(attempt).unwrap(), outcome);
-                self.attempts.entry(attempt).or_default().outcome = Some(outcome);
+            QueueEvent::OutcomesLogged(outcomes) => {
+                for (attempt, outcome) in outcomes {
+                    self.queue.set_logged_outcome(attempt, outcome);
+                    self.view
+                        .set_logged_outcome(self.view.find_position(attempt).unwrap(), outcome);
+                    self.attempts.entry(attempt).or_default().outcome = Some(outcome);
+                }
             }
             QueueEvent::Drained(drained) => {
                 assert_eq!(

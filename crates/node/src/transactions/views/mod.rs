@@ -191,8 +191,11 @@ impl Views {
             QueueEvent::ReadExecuted(attempt, result) => {
                 self.report_read(range, key, attempt, result, parts)
             }
-            QueueEvent::OutcomeLogged(attempt, outcome) => {
-                self.record_logged_outcome(self.get_view_id(range, key), attempt, outcome, parts)
+            QueueEvent::OutcomesLogged(outcomes) => {
+                let id = self.get_view_id(range, key);
+                for (attempt, outcome) in outcomes {
+                    self.record_logged_outcome(id, attempt, outcome, parts);
+                }
             }
             QueueEvent::Drained(drained) => {
                 let id = self.get_view_id(range, key);
