@@ -7,7 +7,7 @@ use epochkv_platform::AccessError;
 /// The longest command name or option.
 const MAX_KEYWORD_SIZE: usize = 24;
 /// The longest part of an argument that an error message repeats.
-const MAX_QUOTED_SIZE: usize = 128;
+pub const MAX_QUOTED_SIZE: usize = 128;
 
 /// Why a command is not executed. Where Redis has the same error, the text is that of Redis.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

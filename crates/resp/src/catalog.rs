@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::arguments::{CommandError, Keyword, quote_argument};
+use super::expiry::TimeFormat;
 use super::handshake::SessionCommand;
 use super::reads::ReadCommand;
 use super::reply::Reply;
@@ -10,8 +11,6 @@ use super::several_keys::KeysCommand;
 use super::transaction_builder::ControlCommand;
 use super::writes::WriteCommand;
 
-/// The reason for refusing a time to live.
-pub const NO_EXPIRY: &str = "keys do not expire";
 /// The reason for refusing `IFNE`, `IFDEQ` and `IFDNE`.
 pub const ONLY_IFEQ: &str = "the only comparison is IFEQ";
 /// The reason for refusing floating-point and saturating updates.
@@ -63,6 +62,7 @@ const fn create_specification(name: &'static str, arity: i8, handler: Handler) -
 /// Every supported command, the most frequent ones first.
 pub static COMMANDS: &[Specification] = {
     use Handler::{Control, Keys, Read, Session, Write};
+    use TimeFormat::{Milliseconds, Seconds, UnixMilliseconds, UnixSeconds};
     &[
         create_specification("get", 2, Read(ReadCommand::Get)),
         create_specification("set", -3, Write(WriteCommand::Set)),
@@ -90,8 +90,19 @@ pub static COMMANDS: &[Specification] = {
         create_specification("exists", -2, Keys(KeysCommand::Exists)),
         create_specification("strlen", 2, Read(ReadCommand::Length)),
         create_specification("type", 2, Read(ReadCommand::Type)),
-        create_specification("ttl", 2, Read(ReadCommand::TimeToLive)),
-        create_specification("pttl", 2, Read(ReadCommand::TimeToLive)),
+        create_specification("setex", 4, Write(WriteCommand::SetWithExpiry(Seconds))),
+        create_specification("psetex", 4, Write(WriteCommand::SetWithExpiry(Milliseconds))),
+        create_specification("getex", -2, Write(WriteCommand::GetWithExpiry)),
+        create_specification("getdel", 2, Write(WriteCommand::GetAndDelete)),
+        create_specification("expire", -3, Write(WriteCommand::Expire(Seconds))),
+        create_specification("pexpire", -3, Write(WriteCommand::Expire(Milliseconds))),
+        create_specification("expireat", -3, Write(WriteCommand::Expire(UnixSeconds))),
+        create_specification("pexpireat", -3, Write(WriteCommand::Expire(UnixMilliseconds))),
+        create_specification("persist", 2, Write(WriteCommand::Persist)),
+        create_specification("ttl", 2, Read(ReadCommand::Deadline(Seconds))),
+        create_specification("pttl", 2, Read(ReadCommand::Deadline(Milliseconds))),
+        create_specification("expiretime", 2, Read(ReadCommand::Deadline(UnixSeconds))),
+        create_specification("pexpiretime", 2, Read(ReadCommand::Deadline(UnixMilliseconds))),
         create_specification("resolve", 3, Handler::Resolve),
         create_specification("scan", -2, Handler::Scan),
         create_specification("ping", -1, Session(SessionCommand::Ping)),
@@ -167,17 +178,14 @@ impl Specification {
 /// Returns the error for a command that is not in [`COMMANDS`].
 fn refuse_command(name: &Keyword, original_name: &[u8]) -> CommandError {
     name.to_unsupported_error(match name.as_str() {
-        "msetex" | "rename" | "renamenx" | "copy" => {
-            "use MULTI, with WATCH and GET for a key that it reads"
-        }
+        "msetex" => "use MULTI, with one SET for each key",
+        "rename" | "renamenx" | "copy" => "use MULTI, with WATCH and GET for a key that it reads",
         "keys" | "dbsize" | "randomkey" | "flushdb" | "flushall" => {
             "nothing is atomic across all keys; iterate with SCAN"
         }
         "eval" | "evalsha" | "script" | "fcall" => {
             "there are no scripts; use SET IFEQ, INCREX, WATCH or COMMIT"
         }
-        "setex" | "psetex" | "getex" | "expire" | "pexpire" | "expireat" | "pexpireat"
-        | "persist" => NO_EXPIRY,
         "incrbyfloat" => ONLY_INTEGERS,
         _ => {
             let name = quote_argument(original_name);

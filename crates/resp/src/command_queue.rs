@@ -48,6 +48,8 @@ pub struct CommandQueue {
     expected_value_count: usize,
     /// A decaying maximum of the recent replies' sizes.
     value_estimate: Option<usize>,
+    /// The time from which replies count the remaining time of a key.
+    pub unix_ms: u64,
 }
 
 impl State {

@@ -150,7 +150,7 @@ pub async fn serve_connection(
             () = &mut timer, if timer_deadline.is_some() => {
                 timer_deadline = None;
                 let now = get_time();
-                let tags = submitter.withdraw_requests(connection.pipeline.get_commands().get_expired_end(now));
+                let tags = submitter.withdraw_requests(connection.pipeline.get_expired_end(now));
                 connection.pipeline.refuse_requests(tags, &listener_state.cursors);
                 connection.pipeline.expire_commands(now);
                 if connection.input_deadline.find_deadline().is_some_and(|deadline| deadline <= now) {
@@ -448,6 +448,7 @@ impl<'a> Connection<'a> {
         let available_size = self.pipeline.get_commands().get_size() + self.memory.get_room_bytes();
         let max_size = available_size.max(CONNECTION_ALLOWANCE);
         let cursors = &self.listener_state.cursors;
+        self.pipeline.set_unix_time(self.listener_state.context.node.get_request_id_time_ms());
         for (tag, response) in responses {
             let response_size = response.get_size();
             if size_of::<Reply>() + response_size <= PRECHARGED_REPLY_SIZE {

@@ -10,6 +10,7 @@ mod command_queue;
 mod connection;
 mod cursors;
 mod decoder;
+mod expiry;
 mod handshake;
 mod inline;
 mod input_deadline;

@@ -64,6 +64,9 @@ pub struct Pipeline {
     unresolved_ids: UnresolvedIds,
     /// The tags of the requests at the node whose commands have failed.
     abandoned_tags: HashSet<u64>,
+    /// How much earlier than their deadlines the commands fail: nonzero from a write without a request ID until all replies have left.
+    /// go-redis before 9.22 resends a pipeline after 3 s, which is below the default request timeout, and would apply that write again.
+    deadline_advance: Duration,
     /// See [`Self::take_has_failure`].
     has_failure: bool,
 }
@@ -88,6 +91,11 @@ impl Pipeline {
         &self.commands
     }
 
+    /// Sets the time from which the following replies count the remaining time of a key.
+    pub fn set_unix_time(&mut self, unix_ms: u64) {
+        self.commands.unix_ms = unix_ms;
+    }
+
     /// Appends a command that already has its reply.
     pub fn push_reply(&mut self, reply: Reply, version: Version) {
         self.commands.push_reply(reply, version);
@@ -96,6 +104,9 @@ impl Pipeline {
     /// Appends a command that needs the node, and has arrived at `now`.
     pub fn push_task(&mut self, task: Task, version: Version, now: Instant) {
         let deadline = now + self.request_timeout + RESPONSE_MARGIN;
+        if task.is_write() && !task.has_client_id() {
+            self.deadline_advance = self.request_timeout / 3;
+        }
         let sequence = self.commands.push_task(task, version, deadline);
         let keys = self.commands.get_task(sequence).get_keys();
         if keys.is_empty() {
@@ -212,7 +223,11 @@ impl Pipeline {
                 self.finish_scan(sequence, filter.format_reply(page, cursors), max_size);
             }
             (Some(task @ Task::Scan { .. }), response) => {
-                self.finish_scan(sequence, task.format_reply(response), max_size);
+                self.finish_scan(
+                    sequence,
+                    task.format_reply(response, self.commands.unix_ms),
+                    max_size,
+                );
             }
             (Some(_), response) => {
                 self.handle_key_response(sequence, key_index, response, max_size)
@@ -282,7 +297,7 @@ impl Pipeline {
     /// Fails the commands whose deadline is not after `now`.
     pub fn expire_commands(&mut self, now: Instant) {
         while let Some((sequence, deadline)) = self.commands.find_oldest_task()
-            && deadline <= now
+            && deadline <= now + self.deadline_advance
         {
             match self.commands.get_task(sequence) {
                 Task::Scan { .. } => {
@@ -317,6 +332,11 @@ impl Pipeline {
                 }
             }
         }
+    }
+
+    /// Returns the sequence number before which all unanswered commands fail at `now`.
+    pub fn get_expired_end(&self, now: Instant) -> u64 {
+        self.commands.get_expired_end(now + self.deadline_advance)
     }
 
     /// Handles the requests with `tags`, which have reached their deadline before the node admitted them.
@@ -377,7 +397,8 @@ impl Pipeline {
 
     /// Returns when [`Self::expire_commands`] or [`Self::take_requests`] has work without a further event.
     pub fn find_deadline(&self, now: Instant) -> Option<Instant> {
-        let deadline = self.commands.find_oldest_task().map(|(_, deadline)| deadline);
+        let deadline =
+            self.commands.find_oldest_task().map(|(_, deadline)| deadline - self.deadline_advance);
         deadline.into_iter().chain(self.unresolved_ids.find_round_time(now)).min()
     }
 
@@ -391,7 +412,7 @@ impl Pipeline {
         self.commands.encode_replies(output, max_output_size);
         if self.commands.get_count() == 0 {
             let capacity = CONNECTION_ALLOWANCE / 2 / size_of::<KeyQueue>();
-            self.deferred_sequences = VecDeque::new();
+            (self.deferred_sequences, self.deadline_advance) = Default::default();
             self.key_queues.shrink_to(capacity);
             self.ready_keys.shrink_to(capacity);
             self.transactions.shrink_to(capacity);
@@ -424,7 +445,7 @@ impl Pipeline {
     /// Returns the scan that is at the node with `tag`, and the earliest deadline.
     pub fn find_scan(&self, tag: u64) -> Option<(epochkv_kv::Scan, Instant)> {
         let Task::Scan { scan, .. } = self.commands.find_task(tag)? else { return None };
-        Some((scan.clone(), self.commands.find_oldest_task()?.1))
+        Some((scan.clone(), self.commands.find_oldest_task()?.1 - self.deadline_advance))
     }
 
     /// Returns whether the response to a command is outstanding, if only to be discarded.

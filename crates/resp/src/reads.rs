@@ -1,11 +1,11 @@
 //! The commands that read one key.
 
-use bytes::Bytes;
-use epochkv_kv::{Condition, Operation, WriteResult};
+use epochkv_kv::{Condition, LifetimeOperation, Operation, ReadResult, WriteResult};
 
+use super::expiry::TimeFormat;
 use super::reply::Reply;
 
-/// A command that replies with a function of one key's value.
+/// A command that replies with a function of one key's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadCommand {
     Get,
@@ -14,7 +14,7 @@ pub enum ReadCommand {
     Exists,
     Length,
     Type,
-    TimeToLive,
+    Deadline(TimeFormat),
 }
 
 impl ReadCommand {
@@ -22,25 +22,36 @@ impl ReadCommand {
     pub fn create_operation(self) -> Operation {
         match self {
             Self::Get | Self::GetAsArray | Self::Length => Operation::Get,
-            _ => Operation::Check { condition: Condition::Always },
+            Self::Exists | Self::Type => Operation::Check { condition: Condition::Always },
+            Self::Deadline(_) => LifetimeOperation::GetLifetime.into(),
         }
     }
 
-    /// Returns the reply for the `result` of [`Self::create_operation`].
-    pub fn format_result(self, result: WriteResult) -> Reply {
+    /// Returns the reply at the time `unix_ms` for the `result` of [`Self::create_operation`].
+    pub fn format_result(self, result: WriteResult, unix_ms: u64) -> Reply {
+        let lifetime =
+            matches!(self, Self::Deadline(_)).then(|| result.decode_lifetime()).flatten();
         let value = result.was_present.then(|| result.previous_value.unwrap_or_default());
-        self.format_reply(value.as_ref())
+        self.format_reply(
+            ReadResult { value, version: result.version, lifetime: lifetime.unwrap_or_default() },
+            unix_ms,
+        )
     }
 
-    /// Returns the reply for a key that has `value`.
-    pub fn format_reply(self, value: Option<&Bytes>) -> Reply {
+    /// Returns the reply at the time `unix_ms` for a key in `state`.
+    pub fn format_reply(self, state: ReadResult, unix_ms: u64) -> Reply {
+        let value = state.value;
         match self {
-            Self::Get => Reply::from_value(value.cloned()),
-            Self::GetAsArray => Reply::Array(vec![Reply::from_value(value.cloned())]),
+            Self::Get => Reply::from_value(value),
+            Self::GetAsArray => Reply::Array(vec![Reply::from_value(value)]),
             Self::Exists => Reply::Integer(value.is_some().into()),
             Self::Length => Reply::Integer(value.map_or(0, |value| value.len() as i64)),
             Self::Type => Reply::Status(if value.is_some() { "string" } else { "none" }),
-            Self::TimeToLive => Reply::Integer(if value.is_some() { -1 } else { -2 }),
+            Self::Deadline(format) => Reply::Integer(match state.lifetime.find_deadline() {
+                Some(deadline) => format.format_deadline(deadline, unix_ms),
+                None if value.is_some() => -1,
+                None => -2,
+            }),
         }
     }
 }

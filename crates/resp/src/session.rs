@@ -10,6 +10,7 @@ use super::ListenerState;
 use super::arguments::{CommandError, Keyword, quote_argument};
 use super::catalog::{Handler, Specification};
 use super::handshake::{ClientState, SessionCommand};
+use super::reads::ReadCommand;
 use super::reply::{Reply, Version};
 use super::scan::parse_scan;
 use super::several_keys::{CommandFormat, TransactionCommand};
@@ -170,8 +171,11 @@ impl<'a> Session<'a> {
         Ok(match specification.handler {
             Handler::Read(command) => Task::Read { key, command },
             Handler::Write(command) => {
-                let (operation, format) = command.parse(&arguments[1..])?;
-                Task::Write { key, request_id, operation, format }
+                let (operation, format) = command.parse(specification.name, &arguments[1..])?;
+                match operation {
+                    Operation::Get => Task::Read { key, command: ReadCommand::Get },
+                    _ => Task::Write { key, request_id, operation, format },
+                }
             }
             Handler::Keys(command) => {
                 command.parse(specification.name, arguments)?.into_task(request_id)
@@ -202,13 +206,15 @@ impl<'a> Session<'a> {
                 command.create_operation(),
                 CommandFormat::Read(command),
             )),
-            Handler::Write(command) => command.parse(&arguments[1..]).map(|(operation, format)| {
-                TransactionCommand::from_operation(
-                    arguments[0].clone(),
-                    operation,
-                    CommandFormat::Write(format),
-                )
-            }),
+            Handler::Write(command) => {
+                command.parse(specification.name, &arguments[1..]).map(|(operation, format)| {
+                    TransactionCommand::from_operation(
+                        arguments[0].clone(),
+                        operation,
+                        CommandFormat::Write(format),
+                    )
+                })
+            }
             Handler::Keys(command) => command.parse(specification.name, arguments),
             Handler::Session(
                 command @ (SessionCommand::Ping
@@ -293,7 +299,7 @@ impl<'a> Session<'a> {
         name: &'static str,
     ) -> Result<Action, CommandError> {
         if task.keys.is_empty() {
-            return Ok(Action::Reply(task.format_applied(&[])));
+            return Ok(Action::Reply(task.format_applied(&[], 0)));
         }
         // The token file may have been reloaded since the commands were queued.
         self.require_role(if task.is_write { Role::Write } else { Role::Read }, name)?;

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use epochkv_kv::{Condition, Operation, OperationResult, TransactionOperation, WriteStatus};
+use epochkv_kv::{Condition, LifetimeOperation, Operation, OperationResult, TransactionOperation};
 
 use super::arguments::CommandError;
 use super::reads::ReadCommand;
@@ -70,6 +70,7 @@ impl KeysCommand {
             let operation = match self {
                 Self::Get => ReadCommand::Get.create_operation(),
                 Self::Exists => ReadCommand::Exists.create_operation(),
+                Self::Delete if has_several_keys => LifetimeOperation::DeleteIfPresent.into(),
                 Self::Delete => Operation::Delete { condition: Condition::Always },
                 // A repeated key has the value of its earlier pair by then.
                 Self::SetIfAbsent if earlier_keys.insert(key.clone()) => {
@@ -80,7 +81,7 @@ impl KeysCommand {
             TransactionOperation {
                 key,
                 operation,
-                is_required: has_several_keys && matches!(self, Self::Set | Self::SetIfAbsent),
+                is_required: has_several_keys && self.is_write(),
             }
         });
         let format = match self {
@@ -141,33 +142,29 @@ impl CommandFormat {
         !matches!(self, Self::Constant(_) | Self::Keys(KeysCommand::Set | KeysCommand::SetIfAbsent))
     }
 
-    /// Returns the reply for the `results` of the command's operations in an applied transaction.
-    pub fn format_reply(&self, results: &[OperationResult]) -> Reply {
-        self.find_reply(results).unwrap_or_else(|| {
+    /// Returns the reply at the time `unix_ms` for the `results` of the command's operations in an applied transaction.
+    pub fn format_reply(&self, results: &[OperationResult], unix_ms: u64) -> Reply {
+        self.find_reply(results, unix_ms).unwrap_or_else(|| {
             Reply::from_error(
                 "NORESULT the transaction was applied, but its values are too large to return, or an operator has removed a request record",
             )
         })
     }
 
-    fn find_reply(&self, results: &[OperationResult]) -> Option<Reply> {
+    fn find_reply(&self, results: &[OperationResult], unix_ms: u64) -> Option<Reply> {
         let mut results = results.iter().map(|result| result.find_exact().cloned());
         Some(match self {
             Self::Constant(reply) => reply.clone(),
-            Self::Read(command) => command.format_result(results.next()??),
+            Self::Read(command) => command.format_result(results.next()??, unix_ms),
             Self::Write(format) => format.format_reply(results.next()??),
             Self::Keys(KeysCommand::Get) => {
-                let values = results.map(|result| Some(ReadCommand::Get.format_result(result?)));
+                let values =
+                    results.map(|result| Some(ReadCommand::Get.format_result(result?, unix_ms)));
                 Reply::Array(values.collect::<Option<_>>()?)
             }
-            Self::Keys(KeysCommand::Exists) => Reply::Integer(
+            Self::Keys(KeysCommand::Exists | KeysCommand::Delete) => Reply::Integer(
                 results.map(|result| Some(i64::from(result?.was_present))).sum::<Option<_>>()?,
             ),
-            Self::Keys(KeysCommand::Delete) => {
-                let counts =
-                    results.map(|result| Some(i64::from(result?.status == WriteStatus::Applied)));
-                Reply::Integer(counts.sum::<Option<_>>()?)
-            }
             Self::Keys(KeysCommand::Set) => Reply::OK,
             Self::Keys(KeysCommand::SetIfAbsent) => Reply::Integer(1),
         })

@@ -141,31 +141,31 @@ impl Task {
         }
     }
 
-    /// Returns the reply for the `result` of this task's write or step.
-    pub fn format_result(&self, result: WriteResult) -> Reply {
+    /// Returns the reply at the time `unix_ms` for the `result` of this task's write or step.
+    pub fn format_result(&self, result: WriteResult, unix_ms: u64) -> Reply {
         match self {
             Self::Write { format, .. } => format.format_reply(result),
-            Self::Read { command, .. } => command.format_result(result),
+            Self::Read { command, .. } => command.format_result(result, unix_ms),
             Self::Scan { .. } | Self::Transaction(_) => panic!("{self:?} has no write result"),
         }
     }
 
-    /// Returns the reply for the node's `response`, which is neither a page nor the results of a batch.
-    pub fn format_reply(&self, response: Response) -> Reply {
+    /// Returns the reply at the time `unix_ms` for the node's `response`, which is neither a page nor the results of a batch.
+    pub fn format_reply(&self, response: Response, unix_ms: u64) -> Reply {
         match (self, response) {
             (Self::Read { command, .. }, Response::Get(result)) => {
-                command.format_reply(result.value.as_ref())
+                command.format_reply(result, unix_ms)
             }
             (Self::Transaction(transaction), Response::Transaction(result)) => {
-                transaction.format_reply(result)
+                transaction.format_reply(result, unix_ms)
             }
             (Self::Transaction(transaction), Response::Refused(Refusal::Invalid(reason))) => {
                 transaction.format_error(CommandError::Invalid(reason))
             }
             (Self::Read { command, .. }, Response::Transaction(result)) => {
-                CommandFormat::Read(*command).format_reply(&result.operations)
+                CommandFormat::Read(*command).format_reply(&result.operations, unix_ms)
             }
-            (_, Response::Write(result)) => self.format_result(result),
+            (_, Response::Write(result)) => self.format_result(result, unix_ms),
             (_, Response::Refused(Refusal::Invalid(reason))) => {
                 Reply::from_error(format_args!("ERR {reason}"))
             }

@@ -138,10 +138,10 @@ impl TransactionTask {
         }
     }
 
-    /// Returns the reply for `result`. That of a `WATCH` also stores the versions.
-    pub fn format_reply(&self, result: TransactionResult) -> Reply {
+    /// Returns the reply at the time `unix_ms` for `result`. That of a `WATCH` also stores the versions.
+    pub fn format_reply(&self, result: TransactionResult, unix_ms: u64) -> Reply {
         let status = match result.status {
-            TransactionStatus::Applied => return self.format_applied(&result.operations),
+            TransactionStatus::Applied => return self.format_applied(&result.operations, unix_ms),
             TransactionStatus::Aborted => return self.format_aborted(&result),
             TransactionStatus::Cancelled => WriteStatus::Cancelled,
             TransactionStatus::IdExpired => WriteStatus::IdExpired,
@@ -150,11 +150,14 @@ impl TransactionTask {
         find_status_error(status).expect("a status of the request ID is an error")
     }
 
-    /// Returns the reply for an applied transaction whose operations have `results`.
-    pub fn format_applied(&self, results: &[OperationResult]) -> Reply {
+    /// Returns the reply at the time `unix_ms` for an applied transaction whose operations have `results`.
+    pub fn format_applied(&self, results: &[OperationResult], unix_ms: u64) -> Reply {
         let (checks, mut results) = results.split_at(self.watched_versions.len());
         let mut replies = self.formats.iter().map(|(format, count)| {
-            format.format_reply(results.split_off(..*count).expect("each operation has a result"))
+            format.format_reply(
+                results.split_off(..*count).expect("each operation has a result"),
+                unix_ms,
+            )
         });
         match self.kind {
             TransactionKind::Watch => {

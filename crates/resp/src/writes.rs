@@ -1,10 +1,13 @@
 //! Translates write commands to operations, and their results to replies.
 
 use bytes::Bytes;
-use epochkv_kv::{Condition, Operation, WriteResult, WriteStatus};
+use epochkv_kv::{
+    Condition, Expiry, ExpiryCondition, LifetimeOperation, Operation, WriteResult, WriteStatus,
+};
 
 use super::arguments::{CommandError, Keyword, parse_integer_argument};
-use super::catalog::{NO_EXPIRY, ONLY_IFEQ, ONLY_INTEGERS};
+use super::catalog::{ONLY_IFEQ, ONLY_INTEGERS};
+use super::expiry::{ExpiryOption, TimeFormat, parse_expiry_condition};
 use super::reply::Reply;
 
 /// A command that changes one key.
@@ -12,7 +15,12 @@ use super::reply::Reply;
 pub enum WriteCommand {
     Set,
     SetIfAbsent,
+    SetWithExpiry(TimeFormat),
     GetAndSet,
+    GetAndDelete,
+    GetWithExpiry,
+    Expire(TimeFormat),
+    Persist,
     DeleteIfEqual,
     DeleteWithCondition,
     Increment,
@@ -40,24 +48,40 @@ pub enum WriteFormat {
 type ParsedWrite = Result<(Operation, WriteFormat), CommandError>;
 
 impl WriteCommand {
-    /// Parses the arguments after the key. The caller has checked the command's arity.
-    pub fn parse(self, arguments: &[Bytes]) -> ParsedWrite {
-        let create_put = |condition, returns_previous| Operation::Put {
-            value: arguments[0].clone(),
-            condition,
-            returns_previous,
-        };
+    /// Parses the arguments after the key of the command that is called `name`. The caller has checked its arity.
+    pub fn parse(self, name: &str, arguments: &[Bytes]) -> ParsedWrite {
         let create_delete = |condition| Ok((Operation::Delete { condition }, WriteFormat::Count));
         match self {
-            Self::Set => {
-                let (condition, returns_previous) = parse_set_options(&arguments[1..])?;
-                let format =
-                    if returns_previous { WriteFormat::PreviousValue } else { WriteFormat::Status };
-                Ok((create_put(condition, returns_previous), format))
+            Self::Set => parse_set(&arguments[0], &arguments[1..]),
+            Self::SetIfAbsent => Ok((
+                create_put(&arguments[0], Condition::Absent, false, Expiry::Never),
+                WriteFormat::Count,
+            )),
+            Self::SetWithExpiry(format) => {
+                let expiry = format.parse_expiry(&arguments[0], name, 1)?;
+                Ok((
+                    create_put(&arguments[1], Condition::Always, false, expiry),
+                    WriteFormat::Status,
+                ))
             }
-            Self::SetIfAbsent => Ok((create_put(Condition::Absent, false), WriteFormat::Count)),
-            Self::GetAndSet => {
-                Ok((create_put(Condition::Always, true), WriteFormat::PreviousValue))
+            Self::GetAndSet => Ok((
+                create_put(&arguments[0], Condition::Always, true, Expiry::Never),
+                WriteFormat::PreviousValue,
+            )),
+            Self::GetAndDelete => {
+                Ok(create_expiry_change(Expiry::from_unix_ms(0), ExpiryCondition::Always, true))
+            }
+            Self::GetWithExpiry => parse_get_with_expiry(arguments),
+            Self::Expire(format) => {
+                let condition = parse_expiry_condition(&arguments[1..])?;
+                Ok(create_expiry_change(
+                    format.parse_expiry(&arguments[0], name, i64::MIN)?,
+                    condition,
+                    false,
+                ))
+            }
+            Self::Persist => {
+                Ok(create_expiry_change(Expiry::Never, ExpiryCondition::HasDeadline, false))
             }
             Self::DeleteIfEqual => create_delete(Condition::ValueEquals(arguments[0].clone())),
             Self::DeleteWithCondition => create_delete(parse_delete_condition(arguments)?),
@@ -68,8 +92,31 @@ impl WriteCommand {
     }
 }
 
-fn parse_set_options(options: &[Bytes]) -> Result<(Condition, bool), CommandError> {
-    let (mut condition, mut returns_previous) = (Condition::Always, false);
+fn create_put(
+    value: &Bytes,
+    condition: Condition,
+    returns_previous: bool,
+    expiry: Expiry,
+) -> Operation {
+    let value = value.clone();
+    match expiry {
+        Expiry::Never => Operation::Put { value, condition, returns_previous },
+        _ => LifetimeOperation::Put { value, condition, returns_previous, expiry }.into(),
+    }
+}
+
+fn create_expiry_change(
+    expiry: Expiry,
+    condition: ExpiryCondition,
+    returns_previous: bool,
+) -> (Operation, WriteFormat) {
+    let format = if returns_previous { WriteFormat::PreviousValue } else { WriteFormat::Count };
+    (LifetimeOperation::SetExpiry { expiry, condition, returns_previous }.into(), format)
+}
+
+fn parse_set(value: &Bytes, options: &[Bytes]) -> ParsedWrite {
+    let (mut condition, mut returns_previous, mut expiry_option) =
+        (Condition::Always, false, ExpiryOption::Missing);
     let mut options = options.iter();
     while let Some(option) = options.next() {
         let option = Keyword::new(option);
@@ -81,14 +128,36 @@ fn parse_set_options(options: &[Bytes]) -> Result<(Condition, bool), CommandErro
                 let expected = options.next().ok_or(CommandError::Syntax)?;
                 condition = Condition::ValueEquals(expected.clone());
             }
-            ("ex" | "px" | "exat" | "pxat" | "keepttl", _) => {
-                return Err(option.to_unsupported_error(NO_EXPIRY));
-            }
             ("ifne" | "ifdeq" | "ifdne", _) => return Err(option.to_unsupported_error(ONLY_IFEQ)),
-            _ => return Err(CommandError::Syntax),
+            _ => expiry_option.read_option(&option, "keepttl", &mut options)?,
         }
     }
-    Ok((condition, returns_previous))
+    let expiry = match expiry_option {
+        ExpiryOption::Missing => Expiry::Never,
+        ExpiryOption::Flag => Expiry::Keep,
+        ExpiryOption::Time(format, text) => format.parse_expiry(text, "set", 1)?,
+    };
+    let format = if returns_previous { WriteFormat::PreviousValue } else { WriteFormat::Status };
+    Ok((create_put(value, condition, returns_previous, expiry), format))
+}
+
+/// Without options the operation is [`Operation::Get`].
+fn parse_get_with_expiry(options: &[Bytes]) -> ParsedWrite {
+    let (mut options, mut expiry_option) = (options.iter(), ExpiryOption::Missing);
+    while let Some(option) = options.next() {
+        expiry_option.read_option(&Keyword::new(option), "persist", &mut options)?;
+    }
+    Ok(match expiry_option {
+        ExpiryOption::Missing => (Operation::Get, WriteFormat::PreviousValue),
+        ExpiryOption::Flag => {
+            create_expiry_change(Expiry::Never, ExpiryCondition::HasDeadline, true)
+        }
+        ExpiryOption::Time(format, text) => create_expiry_change(
+            format.parse_expiry(text, "getex", 1)?,
+            ExpiryCondition::Always,
+            true,
+        ),
+    })
 }
 
 fn parse_delete_condition(arguments: &[Bytes]) -> Result<Condition, CommandError> {
@@ -123,7 +192,7 @@ fn parse_bounded_update(options: &[Bytes]) -> ParsedWrite {
             "ubound" => &mut max,
             "byfloat" | "saturate" => return Err(option.to_unsupported_error(ONLY_INTEGERS)),
             "ex" | "px" | "exat" | "pxat" | "persist" | "enx" => {
-                return Err(option.to_unsupported_error(NO_EXPIRY));
+                return Err(option.to_unsupported_error("use MULTI, with EXPIRE after the update"));
             }
             _ => return Err(CommandError::Syntax),
         };
@@ -209,6 +278,9 @@ pub fn find_status_error(status: WriteStatus) -> Option<Reply> {
         }
         WriteStatus::IdMismatch => {
             "IDMISMATCH the request ID was used for another operation on this key"
+        }
+        WriteStatus::KeyIsHold => {
+            "WRONGTYPE the key is a hold, which only its confirmation, release or expiry changes"
         }
         WriteStatus::Cancelled => {
             "CANCELLED the request ID was cancelled; the write never executes"

@@ -70,7 +70,7 @@ fn unsupported_commands_are_refused_by_name_without_effect() {
         ("SET a 1", "+OK"),
         ("RENAME a b", "-ERR RENAME is not supported"),
         ("EVAL x 0", "-ERR EVAL is not supported"),
-        ("SET a 2 EX 10", "-ERR EX is not supported"),
+        ("INCREX a EX 10", "-ERR EX is not supported"),
         ("SET a 2 IFNE 3", "-ERR IFNE is not supported"),
         ("SET a 2 IFEQ 1 XX", "-ERR syntax error"),
         ("INCREX a BYINT 9 UBOUND 5 SATURATE", "-ERR SATURATE is not supported"),

@@ -126,15 +126,15 @@ impl TestConnection {
     }
 }
 
-/// The second write of `a` reaches the node after 3 s, so the node's own timeout would end it after 7 s.
+/// The second write of `a` reaches the node after 2 s, so the node's own timeout would end it after 6 s.
 #[tokio::test(start_paused = true)]
 async fn request_timeout_counts_from_the_arrival_of_a_command() {
     let mut connection = TestConnection::new();
     let (_, tag, sink) = connection.submit_commands("SET a 1\r\n").await.remove(0);
     assert!(connection.submit_commands("SET a 2\r\nGET a\r\nSCAN 0\r\nDEL b\r\n").await.is_empty());
-    connection.run_connection(Duration::from_secs(3)).await;
+    connection.run_connection(Duration::from_secs(2)).await;
     sink.send(tag, APPLIED);
-    connection.run_connection(Duration::from_millis(950)).await;
+    connection.run_connection(Duration::from_millis(620)).await;
     assert_eq!(connection.read_line(), "+OK\r\n");
     assert!(!connection.has_unread_reply());
     let (Request::Write(write), tag, sink) = connection.node.take_requests().remove(0) else {
@@ -151,6 +151,21 @@ async fn request_timeout_counts_from_the_arrival_of_a_command() {
     sink.send(tag, APPLIED);
     connection.run_connection(Duration::from_millis(200)).await;
     assert!(!connection.has_unread_reply());
+}
+
+/// go-redis before 9.22 resends a whole pipeline after 3 s.
+#[tokio::test(start_paused = true)]
+async fn only_a_pipeline_that_is_unsafe_to_resend_fails_within_3_s() {
+    let mut connection = TestConnection::new();
+    for (commands, timeout_ms) in
+        [("GET a\r\nSET b 1\r\n", 2_800), ("GET c\r\nONCE id SET d 1\r\n", 4_130)]
+    {
+        connection.submit_commands(commands).await;
+        connection.run_connection(Duration::from_millis(timeout_ms - 100)).await;
+        assert!(!connection.has_unread_reply(), "{commands}");
+        connection.run_connection(Duration::from_millis(100)).await;
+        assert_eq!([(); 2].map(|()| connection.read_error_code()), ["-UNAVAILABLE", "-UNKNOWN"]);
+    }
 }
 
 /// The client sends the next write before or after it has read the error, or an hour later.

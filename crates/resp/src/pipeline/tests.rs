@@ -38,7 +38,7 @@ fn push_commands(pipeline: &mut Pipeline, commands: &str) {
             }
             _ => {
                 let value = vec![b'v'; if name == "large" { MAX_VALUE_SIZE } else { 5 }];
-                let (operation, format) = WriteCommand::Set.parse(&[value.into()]).unwrap();
+                let (operation, format) = WriteCommand::Set.parse("set", &[value.into()]).unwrap();
                 Task::Write {
                     key,
                     request_id: (name == "once").then(|| "id".into()),

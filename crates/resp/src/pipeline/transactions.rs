@@ -190,7 +190,10 @@ impl Pipeline {
         for &(sequence, _) in members {
             let task = self.commands.get_task(sequence);
             let keys = task.get_keys().to_vec();
-            let reply = task.format_reply(responses.pop().expect("each member has a response"));
+            let reply = task.format_reply(
+                responses.pop().expect("each member has a response"),
+                self.commands.unix_ms,
+            );
             has_failure |= self.commands.set_reply(sequence, reply, max_size);
             for key in keys {
                 let queue = self.key_queues.get_mut(&key).expect("a reserved key has a queue");
