@@ -114,6 +114,12 @@ impl QueueEntry {
         }
     }
 
+    /// Returns the attempt, if this is a part that votes.
+    pub(crate) fn find_voting_attempt(&self) -> Option<Attempt> {
+        let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
+        part.find_voting_attempt()
+    }
+
     /// Returns the header, if this is a part with an attempt.
     pub fn find_part_header(&self) -> Option<PartHeader> {
         let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };

@@ -17,6 +17,7 @@ mod queue_execution;
 mod queue_queries;
 mod request_table;
 mod retention;
+mod snapshot_queries;
 mod table;
 #[cfg(test)]
 mod table_tests;
@@ -25,10 +26,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::packed_map::PageCursor;
 use crate::records::KeyRecord;
 use crate::request_id::NO_EXPIRY;
-use crate::{BackupItem, QueueEntry, ReadResult, RetainedOutcome, Scan, ScanEntry, ScanPage};
+use crate::{QueueEntry, ReadResult, RetainedOutcome, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
 pub use deadline_index::ExpiringKey;
 use deadline_index::RestoreProgress;
@@ -264,20 +264,5 @@ impl Store {
         hasher.update(&self.encode_transaction_fields().unwrap_or_default());
         hasher.update(&self.encode_restore_progress().unwrap_or_default());
         hasher.digest128()
-    }
-
-    /// Iterates over all key records, tombstones included, then all request records, and then all fingerprints.
-    pub fn iter_backup_items(&self) -> impl Iterator<Item = BackupItem> + '_ {
-        self.list_tables().into_iter().flat_map(|table| {
-            let (map, mut cursor) = (table.export_map(), PageCursor::default());
-            let read_page_items = move || {
-                let page = map.read_page(&mut cursor)?;
-                Some(Vec::from_iter(page.iter_entries().filter_map(|entry| {
-                    let record = table.find_backup_record(entry, page)?;
-                    Some(BackupItem { key: table.copy_command_key(entry), record })
-                })))
-            };
-            std::iter::from_fn(read_page_items).flatten()
-        })
     }
 }

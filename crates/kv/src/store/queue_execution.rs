@@ -106,7 +106,7 @@ impl Store {
     }
 
     /// Writes the key record and the request records of `entry`. A delta since `horizon_s` has them all.
-    fn store_evaluation(
+    pub(crate) fn store_evaluation(
         &mut self,
         key: &[u8],
         entry: &QueueEntry,
