@@ -1,27 +1,98 @@
-//! Writes keys and values in key order. Ranges are scanned at the same time, each into its own
-//! buffer, which moves to a temporary file when it is large.
+//! Writes keys and values in key order, from a snapshot or from scans.
+//!
+//! Ranges are scanned at the same time, each into its own buffer, which moves to a temporary file when it is large.
 
 use std::io::Write;
 
 use bytes::Bytes;
-use epochkv_api::{Directory, KeyInterval};
+use epochkv_api::{ClusterVersion, Directory, KeyInterval};
 use epochkv_client::{AdminClient, Client, Scan};
+use epochkv_kv::RestoredRecord;
 use futures::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
 
+use crate::backup::{Snapshot, SnapshotScope, connect_all_nodes, find_cluster_version};
 use crate::format::Format;
 use crate::load::connect_bulk_client;
 use crate::temporary_copy::PageBuffer;
-use crate::{Error, ProgressReporter, Result};
+use crate::{Error, MAX_MERGED_PART_COUNT, ProgressReporter, Result};
 
 const MAX_CONCURRENT_SCAN_COUNT: usize = 128;
 const MAX_BUFFER_BYTES: usize = 4 << 20;
 
-/// Writes the present keys of `interval` to `output`, and returns their count. Each record is a
-/// linearizable read; the whole is not a snapshot.
+/// What an export writes.
+#[derive(Clone, Debug)]
+pub struct ExportOptions {
+    /// The keys.
+    pub interval: KeyInterval,
+    /// The format of the output.
+    pub format: Format,
+    /// Whether to scan instead of taking a snapshot. That needs only one reachable node, and can split transactions.
+    pub omits_snapshot: bool,
+}
+
+/// Writes the present keys of `options` to `output`, and returns their count. They hold whole transactions, and every write
+/// that was acknowledged before the call.
 pub async fn export_records(
     admin: &AdminClient,
-    interval: &KeyInterval,
-    format: Format,
+    options: &ExportOptions,
+    output: &mut impl Write,
+    progress: &dyn ProgressReporter,
+) -> Result<u64> {
+    if !options.omits_snapshot && supports_transactions(admin).await? {
+        return export_snapshot(admin, options, output, progress).await;
+    }
+    let record_count = export_scans(admin, options, output, progress).await?;
+    if !options.omits_snapshot && supports_transactions(admin).await? {
+        return Err(Error::Precondition(
+            "the cluster has reached version 5 during the export, which may therefore split transactions; repeat it".into(),
+        ));
+    }
+    Ok(record_count)
+}
+
+/// An endpoint that reports a version below 5 may be cut off, so then all nodes are asked.
+async fn supports_transactions(admin: &AdminClient) -> Result<bool> {
+    Ok(admin.get_endpoint_status().await?.cluster_version >= ClusterVersion::V5
+        || find_cluster_version(&admin.survey_cluster().await?) >= Some(ClusterVersion::V5))
+}
+
+async fn export_snapshot(
+    admin: &AdminClient,
+    options: &ExportOptions,
+    output: &mut impl Write,
+    progress: &dyn ProgressReporter,
+) -> Result<u64> {
+    let admin = connect_all_nodes(admin, admin.get_cluster_id().await?).await?;
+    let scope = SnapshotScope::Keys(&options.interval);
+    let snapshot = Snapshot::read_cluster(&admin, scope, progress).await?;
+    let format_part = |&index: &usize| {
+        let (items, mut text) = (snapshot.read_part(index)?, Vec::new());
+        let records = Vec::from_iter(items.iter().filter_map(|item| match &item.record {
+            RestoredRecord::Key { value, .. } => Some((&item.key[..], value.as_deref()?)),
+            _ => None,
+        }));
+        options.format.write_records(records.iter().copied(), &mut text).map_err(Error::Output)?;
+        Ok((text, records.len() as u64))
+    };
+    output.write_all(options.format.get_header()).map_err(Error::Output)?;
+    let (mut record_count, part_count) = (0, snapshot.get_part_count());
+    for indexes in Vec::from_iter(0..part_count).chunks(MAX_MERGED_PART_COUNT) {
+        for (text, count) in indexes.par_iter().map(format_part).collect::<Result<Vec<_>>>()? {
+            output.write_all(&text).map_err(Error::Output)?;
+            record_count += count;
+        }
+        let finished_count = indexes[0] + indexes.len();
+        progress.report_progress("exporting ranges", finished_count as u64, part_count as u64);
+    }
+    output.flush().map_err(Error::Output)?;
+    Ok(record_count)
+}
+
+/// Each record is a linearizable read; the whole is not a snapshot.
+async fn export_scans(
+    admin: &AdminClient,
+    &ExportOptions { ref interval, format, .. }: &ExportOptions,
     output: &mut impl Write,
     progress: &dyn ProgressReporter,
 ) -> Result<u64> {

@@ -18,7 +18,7 @@ pub use backup::{
     restore_backup, salvage_backup,
 };
 pub use error::{Error, Result};
-pub use export::export_records;
+pub use export::{ExportOptions, export_records};
 pub use import::{
     ImportOptions, ImportSource, ImportSummary, UncertainRecordAction, check_import, import_records,
 };
@@ -32,3 +32,14 @@ pub trait ProgressReporter: Sync {
     /// Reports something that the user should know, and that does not stop the operation.
     fn report_notice(&self, message: &str);
 }
+
+struct NoProgress;
+
+impl ProgressReporter for NoProgress {
+    fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
+
+    fn report_notice(&self, _: &str) {}
+}
+
+/// The most ranges whose records are in memory at a time, each on its own thread.
+const MAX_MERGED_PART_COUNT: usize = 8;

@@ -1,6 +1,9 @@
 //! Temporary copies of data, which are compared with a checksum when they are read back.
 
+use std::fs::File;
 use std::io::{self, Read, Seek, Write};
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use tempfile::SpooledTempFile;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
@@ -38,6 +41,40 @@ impl PageBuffer {
             output.write_all(&page)?;
         }
         Ok(())
+    }
+}
+
+/// A temporary file to which many streams append their chunks.
+pub(crate) struct ChunkSpool {
+    file: File,
+    size: AtomicU64,
+}
+
+/// One chunk of a [`ChunkSpool`].
+#[derive(Clone)]
+pub(crate) struct ChunkLocation {
+    offset: u64,
+    size: usize,
+    checksum: u128,
+}
+
+impl ChunkSpool {
+    pub fn new(file: File) -> Self {
+        Self { file, size: AtomicU64::new(0) }
+    }
+
+    pub fn append_chunk(&self, chunk: &[u8]) -> io::Result<ChunkLocation> {
+        let offset = self.size.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        self.file.write_all_at(chunk, offset).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot write a temporary file: {error}"))
+        })?;
+        Ok(ChunkLocation { offset, size: chunk.len(), checksum: xxh3_128(chunk) })
+    }
+
+    pub fn read_chunk(&self, location: &ChunkLocation) -> io::Result<Vec<u8>> {
+        let mut chunk = vec![0; location.size];
+        self.file.read_exact_at(&mut chunk, location.offset)?;
+        (xxh3_128(&chunk) == location.checksum).then_some(chunk).ok_or_else(create_damage_error)
     }
 }
 

@@ -141,6 +141,11 @@ impl AdminClient {
         .await
     }
 
+    /// Returns the status of the first endpoint that answers.
+    pub async fn get_endpoint_status(&self) -> Result<epochkv_api::NodeStatus, Error> {
+        self.read(NodeClient::get_status).await
+    }
+
     pub(crate) async fn get_directory_delta(
         &self,
         since_version: u64,

@@ -49,7 +49,7 @@ pub use epochkv_kv::{
     WriteResult, WriteStatus,
 };
 pub use error::{Error, Refusal, RefusalReason};
-pub use node_client::{BackupStream, NodeClient};
+pub use node_client::{BackupStream, CopyQuery, NodeClient};
 pub use options::{ClientOptions, TlsOptions, Token};
 pub use procedures::{
     NodeReport, RangeReport, Survey, Verification, VerificationFailure, WaitOptions,

@@ -6,7 +6,7 @@ use epochkv_api::{
     BootId, CommandTicket, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId,
     NodeStatus, OperatorCommand, RangeId, ReplicaStatus,
 };
-use epochkv_kv::{BackupItem, ExpiredIdSet, RemovedIdSet, SelectionQuery, SelectionStats};
+use epochkv_kv::{BackupItem, ExpiredIdSet, RemovedIdSet, SelectionQuery, SelectionStats, SnapshotQuery};
 use tokio::{sync::OnceCell, time::Duration};
 use tonic::{Status, Streaming};
 
@@ -254,17 +254,29 @@ impl NodeClient {
     /// Starts a copy of `range` that holds every write acknowledged before this call. It is refused
     /// as unavailable unless a majority confirms the node's own replica.
     pub async fn open_backup(&self, range: RangeId) -> Result<BackupStream, Error> {
-        self.open_copy(range, None).await
+        self.open_copy(range, &CopyQuery::Items).await
     }
 
-    /// Like [`Self::open_backup`]. With a `selection` the copy has no items, and only its statistics.
-    pub async fn open_copy(
-        &self,
-        range: RangeId,
-        selection: Option<&SelectionQuery>,
-    ) -> Result<BackupStream, Error> {
-        let id_selection = selection.map(proto::encode_json).unwrap_or_default();
-        let request = proto::BackupRequest { range_id: range.0, id_selection, keeps_id_sets: true };
+    /// Requests or releases a pause of draining for a snapshot, and returns the time until it starts.
+    pub async fn set_drain_pause(&self, snapshot_id: u64, is_paused: bool) -> Result<Duration, Error> {
+        let request = proto::SetDrainPauseRequest { snapshot_id, is_paused };
+        let response = self.call(|mut stub| async move { stub.set_drain_pause(request).await });
+        Ok(Duration::from_micros(response.await?.start_delay_us))
+    }
+
+    /// Like [`Self::open_backup`], with what `query` selects.
+    pub async fn open_copy(&self, range: RangeId, query: &CopyQuery) -> Result<BackupStream, Error> {
+        let mut request = proto::BackupRequest {
+            range_id: range.0,
+            keeps_id_sets: true,
+            knows_queues: true,
+            ..Default::default()
+        };
+        match query {
+            CopyQuery::Items => {}
+            CopyQuery::Statistics(query) => request.id_selection = proto::encode_json(query),
+            CopyQuery::Snapshot(query) => request.snapshot_query = proto::encode_json(query),
+        }
         let mut chunks = self.read(|mut stub| async move { stub.backup(request).await }).await?;
         let timeout = self.connector.options.timeout;
         let header = receive_chunk(&mut chunks, timeout).await?;
@@ -283,6 +295,8 @@ impl NodeClient {
             reopened_keys: proto::decode_optional_json(&header.reopened_keys)?.unwrap_or_default(),
             expired_ids: proto::decode_optional_json(&header.expired_ids)?,
             selection_stats: proto::decode_optional_json(&header.selection_stats)?,
+            is_delta: header.is_delta,
+            queues: header.queues,
             chunks,
             timeout,
         })
@@ -314,6 +328,17 @@ impl NodeClient {
     }
 }
 
+/// What the copy of a range holds.
+#[derive(Clone, Debug)]
+pub enum CopyQuery {
+    /// All records, without the writes that are still in queues.
+    Items,
+    /// No items, and only the statistics of these request records.
+    Statistics(SelectionQuery),
+    /// One read of a snapshot.
+    Snapshot(SnapshotQuery),
+}
+
 /// A consistent copy of one range.
 pub struct BackupStream {
     /// The range's epoch at the time of the copy.
@@ -328,6 +353,9 @@ pub struct BackupStream {
     pub expired_ids: Option<ExpiredIdSet>,
     /// What the range holds of the selection of [`NodeClient::open_copy`].
     pub selection_stats: Option<SelectionStats>,
+    /// Whether the items are only the changes that a [`CopyQuery::Snapshot`] has asked for.
+    pub is_delta: bool,
+    queues: bytes::Bytes,
     chunks: Streaming<proto::BackupChunk>,
     timeout: Duration,
 }
@@ -335,12 +363,24 @@ pub struct BackupStream {
 impl BackupStream {
     /// Returns the next items, or `None` once the copy is complete.
     pub async fn receive_items(&mut self) -> Result<Option<Vec<BackupItem>>, Error> {
-        let chunk = receive_chunk(&mut self.chunks, self.timeout).await?;
-        if chunk.is_last {
-            return Ok(None);
-        }
-        let items = BackupItem::decode_items(&chunk.items);
+        let Some(encoded) = self.receive_encoded_items().await? else { return Ok(None) };
+        let items = BackupItem::decode_items(&encoded);
         Ok(Some(items.map_err(|error| Refusal::invalid(error.to_string()))?))
+    }
+
+    /// Like [`Self::receive_items`], without decoding them.
+    pub async fn receive_encoded_items(&mut self) -> Result<Option<bytes::Bytes>, Error> {
+        let chunk = receive_chunk(&mut self.chunks, self.timeout).await?;
+        Ok((!chunk.is_last).then_some(chunk.items))
+    }
+
+    /// Returns the `QueueSummary` or `QueueCopy` of a [`CopyQuery::Snapshot`]. A node of an earlier release has no queues.
+    pub fn decode_queues<T: Default + serde::de::DeserializeOwned>(&self) -> Result<T, Error> {
+        if self.queues.is_empty() {
+            return Ok(T::default());
+        }
+        let queues = postcard::from_bytes(&self.queues);
+        Ok(queues.map_err(|error| Refusal::invalid(format!("the queues are malformed: {error}")))?)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use epochkv_api::{
     BootId, CommandTicket, ConfigAnswer, ConfigQuery, Genesis, NodeId, NodeStatus, OperatorCommand,
-    RangeId, RecentLatency, ReplicaStatus,
+    RecentLatency, ReplicaStatus,
 };
 use epochkv_client::proto::admin_server::Admin;
 use epochkv_client::proto::{self, Document, Empty};
@@ -272,13 +272,19 @@ impl Admin for AdminService {
     type BackupStream = ChunkStream;
 
     async fn backup(&self, request: Request<proto::BackupRequest>) -> CallResult<ChunkStream> {
-        let request = self.admit_call(request, Role::Admin).await?;
-        let (range, selection) =
-            (RangeId(request.range_id), proto::decode_optional_json(&request.id_selection)?);
-        let (node, budget) = (self.get_node(), &self.copy_budget);
-        Ok(Response::new(
-            start_backup(node, budget, range, selection, request.keeps_id_sets).await?,
-        ))
+        let role = self.gate.admit_call(request.metadata(), Role::Read).await?;
+        let stream = start_backup(self.get_node(), &self.copy_budget, request.into_inner(), role);
+        Ok(Response::new(stream.await?))
+    }
+
+    async fn set_drain_pause(
+        &self,
+        request: Request<proto::SetDrainPauseRequest>,
+    ) -> CallResult<proto::SetDrainPauseResponse> {
+        let proto::SetDrainPauseRequest { snapshot_id, is_paused } =
+            self.admit_call(request, Role::Read).await?;
+        let call = self.get_node().call(move |node| node.set_drain_pause(snapshot_id, is_paused));
+        Ok(Response::new(proto::SetDrainPauseResponse { start_delay_us: call.await }))
     }
 }
 

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use epochkv_client::proto::{BackupChunk, encode_json};
+use epochkv_client::proto::{BackupChunk, BackupRequest, decode_optional_json, encode_json};
 use epochkv_client::{Refusal, RefusalReason, get_unix_ms};
 use epochkv_consensus::{ProtocolKind, RangeId};
-use epochkv_kv::{SelectionQuery, Store};
+use epochkv_kv::{BackupItem, RecordSelection, SelectionQuery, SnapshotQuery, Store};
 use epochkv_node::{CopyRequest, RangeCopy, Request, Response};
+use epochkv_platform::Role;
 use epochkv_runtime::NodeHandle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
@@ -15,6 +16,8 @@ use tonic::Status;
 
 const CHUNK_SIZE: usize = 128 << 10;
 const MAX_COPY_BYTES: u64 = 512 << 20;
+/// The most copies that are encoded into memory at a time, before their size is known.
+const MAX_BUFFERING_COUNT: usize = 2;
 /// The time after which a client that does not read loses its copy, which holds memory.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// How far expiry may be ahead of this node's clock without a jump of the clocks.
@@ -27,18 +30,27 @@ pub struct CopyBudget {
     /// One permit per KiB.
     permits: Arc<Semaphore>,
     permit_count: u64,
+    buffering_permits: Arc<Semaphore>,
 }
 
 impl CopyBudget {
     pub fn new(max_data_bytes: u64) -> Self {
         let permit_count = ((max_data_bytes / 4).min(MAX_COPY_BYTES) >> 10).max(1);
-        Self { permits: Arc::new(Semaphore::new(permit_count as usize)), permit_count }
+        Self {
+            permits: Arc::new(Semaphore::new(permit_count as usize)),
+            permit_count,
+            buffering_permits: Arc::new(Semaphore::new(MAX_BUFFERING_COUNT)),
+        }
     }
 
-    /// A store that is larger than the budget takes all of it.
     fn reserve_store(&self, store: &Store) -> Result<OwnedSemaphorePermit, Refusal> {
         let stats = store.get_stats();
-        let size = stats.data_bytes + stats.tombstone_bytes + CHUNK_SIZE as u64;
+        let queue_bytes = store.get_unsettled_bytes();
+        self.reserve_bytes(stats.data_bytes + stats.tombstone_bytes + queue_bytes + CHUNK_SIZE as u64)
+    }
+
+    /// A `size` above the budget takes all of it.
+    fn reserve_bytes(&self, size: u64) -> Result<OwnedSemaphorePermit, Refusal> {
         let count = (size >> 10).min(self.permit_count) as u32;
         self.permits.clone().try_acquire_many_owned(count).map_err(|_| {
             Refusal::new(RefusalReason::Overloaded, "the node is sending too many other copies")
@@ -46,47 +58,99 @@ impl CopyBudget {
     }
 }
 
-/// Copies `range` with every write that was acknowledged before this call. With a `selection` only its statistics are sent.
+/// Copies a range with every write that was acknowledged before this call, for a caller with `role`.
 pub async fn start_backup(
     node: &NodeHandle,
     budget: &CopyBudget,
-    range: RangeId,
-    selection: Option<SelectionQuery>,
-    keeps_id_sets: bool,
+    request: BackupRequest,
+    role: Role,
 ) -> Result<ChunkStream, Refusal> {
+    let range = RangeId(request.range_id);
+    let selection: Option<SelectionQuery> = decode_optional_json(&request.id_selection)?;
+    let query: Option<SnapshotQuery> = decode_optional_json(&request.snapshot_query)?;
+    let has_requests = query.as_ref().is_none_or(|query| query.records.is_some_and(|records| !records.omits_requests));
+    if has_requests || selection.is_some() {
+        role.require_role(Role::Admin)?;
+    }
+    if let Some(query) = &query
+        && query.records.is_none_or(|records| records.since_s.is_some())
+    {
+        let copy = request_copy(node, CopyRequest { range, is_point: has_requests }).await?;
+        return send_buffered_copy(copy, query.clone(), budget).await;
+    }
     let mut copy = request_copy(node, CopyRequest { range, is_point: false }).await?;
     let permit = budget.reserve_store(&copy.store)?;
+    if let Some(selection) = selection {
+        return Ok(send_statistics(copy, selection, permit));
+    }
     // Without a leader a point can cost a switch, so it is requested only after the reservation, which can fail.
-    if selection.is_none() && !matches!(copy.epoch.protocol, ProtocolKind::MultiPaxos { .. }) {
+    if has_requests && !matches!(copy.epoch.protocol, ProtocolKind::MultiPaxos { .. }) {
         copy = request_copy(node, CopyRequest { range, is_point: true }).await?;
     }
-    if selection.is_none() && !keeps_id_sets && needs_id_sets(&copy) {
+    if let Some(content) = find_unsupported_content(&request, &copy) {
         return Err(Refusal::invalid(format!(
-            "range {range} has removed or expired request IDs that this client's backup would lack; use the executable of the nodes' release"
+            "range {range} has {content} that this client's backup would lack; use the executable of the nodes' release"
         )));
     }
+    let task = tokio::task::spawn_blocking(move || {
+        (create_snapshot_header(&copy, query.as_ref()), copy, query, permit)
+    });
+    let (header, copy, query, permit) = task.await.expect("the encoding does not panic");
     let (sender, receiver) = mpsc::channel(1);
-    if let Some(query) = selection {
-        tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            let selection_stats =
-                encode_json(&copy.store.measure_selection(&query.selection, query.exemptions));
-            let header = create_header(&copy);
-            _ = sender.try_send(Ok(BackupChunk { selection_stats, is_last: true, ..header }));
-        });
-        return Ok(ReceiverStream::new(receiver));
-    }
     tokio::spawn(async move {
-        let _permit = permit;
-        for chunk in iter_chunks(&copy) {
-            if sender.send_timeout(Ok(chunk), SEND_TIMEOUT).await.is_err() {
-                return;
-            }
-            // The other clients share this thread.
-            tokio::task::yield_now().await;
-        }
+        let items = iter_items(&copy.store, query.as_ref());
+        send_chunks(iter_chunks(header, items), sender, permit).await
     });
     Ok(ReceiverStream::new(receiver))
+}
+
+fn send_statistics(copy: RangeCopy, query: SelectionQuery, permit: OwnedSemaphorePermit) -> ChunkStream {
+    let (sender, receiver) = mpsc::channel(1);
+    tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        let selection_stats =
+            encode_json(&copy.store.measure_selection(&query.selection, query.exemptions));
+        let header = create_header(&copy);
+        _ = sender.try_send(Ok(BackupChunk { selection_stats, is_last: true, ..header }));
+    });
+    ReceiverStream::new(receiver)
+}
+
+/// Encodes a summary or a delta at once, and drops `copy`. So only the changes count toward the budget, and a snapshot can
+/// open the copies of all ranges together.
+async fn send_buffered_copy(
+    copy: RangeCopy,
+    mut query: SnapshotQuery,
+    budget: &CopyBudget,
+) -> Result<ChunkStream, Refusal> {
+    if let Some(records) = &mut query.records {
+        records.since_s.take_if(|since_s| !copy.store.can_export_since(*since_s));
+    }
+    let buffering_permit = budget.buffering_permits.clone().acquire_owned().await;
+    let task = tokio::task::spawn_blocking(move || {
+        let header = create_snapshot_header(&copy, Some(&query));
+        let chunks = iter_chunks(header, iter_items(&copy.store, Some(&query)));
+        (Vec::from_iter(chunks), buffering_permit)
+    });
+    let (chunks, _buffering_permit) = task.await.expect("the encoding does not panic");
+    let size: usize = chunks.iter().map(|chunk| chunk.items.len() + chunk.queues.len()).sum();
+    let (sender, receiver) = mpsc::channel(1);
+    tokio::spawn(send_chunks(chunks.into_iter(), sender, budget.reserve_bytes(size as u64)?));
+    Ok(ReceiverStream::new(receiver))
+}
+
+async fn send_chunks(
+    chunks: impl Iterator<Item = BackupChunk>,
+    sender: mpsc::Sender<Result<BackupChunk, Status>>,
+    _permit: OwnedSemaphorePermit,
+) {
+    for chunk in chunks {
+        if sender.send_timeout(Ok(chunk), SEND_TIMEOUT).await.is_err() {
+            return;
+        }
+        // The other clients share this thread.
+        tokio::task::yield_now().await;
+    }
 }
 
 async fn request_copy(node: &NodeHandle, request: CopyRequest) -> Result<RangeCopy, Refusal> {
@@ -102,6 +166,15 @@ async fn request_copy(node: &NodeHandle, request: CopyRequest) -> Result<RangeCo
             Err(Refusal::new(RefusalReason::Unavailable, message))
         }
     }
+}
+
+/// Names what `copy` has beside its items, and what the release of the client that has sent `request` would drop.
+fn find_unsupported_content(request: &BackupRequest, copy: &RangeCopy) -> Option<&'static str> {
+    if !request.keeps_id_sets && needs_id_sets(copy) {
+        return Some("removed or expired request IDs");
+    }
+    let has_transactions = copy.store.get_transaction_progress().admitted_timestamp.is_some();
+    (has_transactions && !request.knows_queues).then_some("parts of transactions")
 }
 
 /// Returns whether an ID that has executed could execute again after a restore of only the items of `copy`.
@@ -128,9 +201,34 @@ fn create_header(RangeCopy { epoch, store, horizon_s }: &RangeCopy) -> BackupChu
     }
 }
 
-fn iter_chunks(copy: &RangeCopy) -> impl Iterator<Item = BackupChunk> {
-    let header = create_header(copy);
-    let mut items = copy.store.iter_backup_items();
+fn create_snapshot_header(copy: &RangeCopy, query: Option<&SnapshotQuery>) -> BackupChunk {
+    let Some(SnapshotQuery { keys, records }) = query else { return create_header(copy) };
+    let queues = match records {
+        Some(_) => postcard::to_extend(&copy.store.copy_queues(keys), Vec::new()),
+        None => postcard::to_extend(&copy.store.summarize_queues(keys), Vec::new()),
+    };
+    BackupChunk {
+        queues: queues.expect("encoding to a Vec cannot fail").into(),
+        is_delta: matches!(records, Some(RecordSelection { since_s: Some(_), .. })),
+        ..create_header(copy)
+    }
+}
+
+fn iter_items<'a>(
+    store: &'a Store,
+    query: Option<&'a SnapshotQuery>,
+) -> Box<dyn Iterator<Item = BackupItem> + Send + 'a> {
+    match query {
+        Some(SnapshotQuery { keys, records: Some(records) }) => store.iter_selected_items(keys, *records),
+        Some(SnapshotQuery { records: None, .. }) => Box::new(std::iter::empty()),
+        None => Box::new(store.iter_backup_items()),
+    }
+}
+
+fn iter_chunks(
+    header: BackupChunk,
+    mut items: impl Iterator<Item = BackupItem>,
+) -> impl Iterator<Item = BackupChunk> {
     let item_chunks = std::iter::from_fn(move || {
         let mut encoded = Vec::new();
         while encoded.len() < CHUNK_SIZE

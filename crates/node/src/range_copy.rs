@@ -16,7 +16,7 @@ pub struct CopyRequest {
     pub is_point: bool,
 }
 
-/// The state of one range, with every write that was acknowledged before the request arrived.
+/// The state of one range, with every write that was acknowledged before the request arrived. Some may be in queues.
 #[derive(Clone, Debug)]
 pub struct RangeCopy {
     /// The epoch that confirmed the read. Its interval is that of `store`.

@@ -1,20 +1,20 @@
-//! Writes a copy of every range to a file, and then the manifest.
+//! Writes a snapshot as one file per range, and then the manifest.
 
+use std::collections::HashSet;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering};
 
-use epochkv_api::KeyInterval;
-use epochkv_client::{AdminClient, BackupStream, ClientOptions};
+use epochkv_client::{AdminClient, ClientOptions};
+use rayon::prelude::*;
 
 use super::BackupSummary;
 use super::manifest::{Manifest, RangeEntry};
 use super::output_directory::DirectoryClaim;
-use super::range_copies::read_range_copies;
-use super::range_file::RangeWriter;
+use super::range_file::remove_file;
+use super::snapshot::{Snapshot, SnapshotScope};
 use crate::{ProgressReporter, Result};
 
-/// Writes a backup to `directory`, which must be empty or absent. It holds every write that was
-/// acknowledged before the call, and is consistent per range.
+/// Writes a backup to `directory`, which must be empty or absent. It holds whole transactions, and every write that was
+/// acknowledged before the call.
 pub async fn create_backup(
     admin: &AdminClient,
     directory: &Path,
@@ -24,12 +24,9 @@ pub async fn create_backup(
     let cluster_id = admin.get_cluster_id().await?;
     let admin = &connect_all_nodes(admin, cluster_id).await?;
     let _claim = DirectoryClaim::create(directory)?;
-    let next_file_number = AtomicU64::new(1);
-    let ranges = read_range_copies(admin, progress, async |stream, keys| {
-        save_stream(stream, keys, directory, next_file_number.fetch_add(1, Ordering::Relaxed)).await
-    })
-    .await?;
+    let snapshot = Snapshot::read_cluster(admin, SnapshotScope::Backup(directory), progress).await?;
     let finished_at_ms = admin.get_cluster_time_ms().await?;
+    let ranges = write_final_files(&snapshot, directory, progress)?;
     let manifest =
         Manifest { cluster_id, started_at_ms, finished_at_ms, ranges, incomplete_keys: Vec::new() };
     manifest.save(directory)?;
@@ -37,7 +34,7 @@ pub async fn create_backup(
 }
 
 /// Returns a client that fails over from the endpoints of `admin` to every other node of the cluster `cluster_id`.
-pub(super) async fn connect_all_nodes(admin: &AdminClient, cluster_id: u64) -> Result<AdminClient> {
+pub(crate) async fn connect_all_nodes(admin: &AdminClient, cluster_id: u64) -> Result<AdminClient> {
     let mut options = ClientOptions { cluster_id: Some(cluster_id), ..admin.get_options().clone() };
     for node in admin.get_directory().await?.iter_nodes() {
         if !options.endpoints.contains(&node.info.grpc_address) {
@@ -47,25 +44,31 @@ pub(super) async fn connect_all_nodes(admin: &AdminClient, cluster_id: u64) -> R
     Ok(AdminClient::new(options)?)
 }
 
-async fn save_stream(
-    mut stream: BackupStream,
-    keys: &KeyInterval,
+/// Replaces each file of the first round that has changed or split since.
+fn write_final_files(
+    snapshot: &Snapshot,
     directory: &Path,
-    file_number: u64,
-) -> Result<RangeEntry> {
-    let entry = RangeEntry {
-        file_number,
-        range_id: stream.epoch.range.0,
-        epoch_number: stream.epoch.number,
-        max_version: stream.version_floor,
-        removed_ids: stream.removed_ids.clone(),
-        reopened_keys: stream.reopened_keys.compute_intersection(&keys.into()),
-        expired_ids: stream.expired_ids.clone(),
-        ..RangeEntry::default()
+    progress: &dyn ProgressReporter,
+) -> Result<Vec<RangeEntry>> {
+    let parts = &snapshot.parts;
+    let finish_part = |index: usize| {
+        let part = &parts[index];
+        if let Some(entry) = part.find_unchanged_file() {
+            return Ok(entry);
+        }
+        let mut writer = snapshot.create_file(directory, part)?;
+        writer.write_items(snapshot.read_part(index)?.into_iter())?;
+        writer.finish_file()
     };
-    let mut writer = RangeWriter::create(directory, entry)?;
-    while let Some(items) = stream.receive_items().await? {
-        writer.write_items(items.into_iter().filter(|item| keys.contains(&item.key)))?;
+    let mut ranges = Vec::new();
+    for indexes in Vec::from_iter(0..parts.len()).chunks(crate::MAX_MERGED_PART_COUNT) {
+        let entries = indexes.par_iter().map(|&index| finish_part(index));
+        ranges.extend(entries.collect::<Result<Vec<_>>>()?);
+        progress.report_progress("writing files", ranges.len() as u64, parts.len() as u64);
     }
-    tokio::task::spawn_blocking(|| writer.finish_file()).await.expect("finish_file does not panic")
+    let file_numbers = HashSet::<_>::from_iter(ranges.iter().map(|entry| entry.file_number));
+    let mut replaced =
+        snapshot.base_files.iter().filter(|base| !file_numbers.contains(&base.file_number));
+    replaced.try_for_each(|base| remove_file(directory, base))?;
+    Ok(ranges)
 }

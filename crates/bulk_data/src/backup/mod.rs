@@ -3,19 +3,24 @@
 mod create;
 mod id_removal;
 mod id_reopening;
+mod item_merge;
 mod manifest;
 mod output_directory;
 mod range_copies;
 mod range_file;
 mod restore;
 mod salvage;
+mod snapshot;
 mod target;
 mod verification;
 
 use epochkv_api::{KeyInterval, KeySet};
 use serde::Serialize;
 
+pub(crate) use self::create::connect_all_nodes;
 pub use self::create::create_backup;
+pub(crate) use self::snapshot::{Snapshot, SnapshotScope};
+pub(crate) use self::target::find_cluster_version;
 pub use self::id_removal::{IdRemovalOptions, IdRemovalPlan};
 pub use self::id_reopening::{read_fenced_keys, reopen_keys};
 pub use self::restore::{RestoreOptions, RestoreSummary, check_backup, restore_backup};

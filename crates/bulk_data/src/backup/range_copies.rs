@@ -5,14 +5,15 @@
 //! confirms its copy with a majority, and the copy's own interval says which keys it covers.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use epochkv_api::{KeyInterval, NodeId, NodeInfo, Route};
-use epochkv_client::{AdminClient, BackupStream, NodeClient, Refusal, RefusalReason};
+use epochkv_client::{AdminClient, BackupStream, CopyQuery, NodeClient, Refusal, RefusalReason};
 use epochkv_kv::SelectionQuery;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
+use tokio::sync::Notify;
 
 use crate::{Error, ProgressReporter, Result};
 
@@ -40,52 +41,101 @@ pub(super) async fn read_interval_copies<T>(
     progress: &dyn ProgressReporter,
     read_copy: impl AsyncFn(BackupStream, &KeyInterval) -> Result<T>,
 ) -> Result<Vec<T>> {
-    let (mut unfinished, mut finished) = (intervals, Vec::new());
-    let directory = admin.get_directory().await?;
-    let nodes = directory.iter_nodes().map(|entry| &entry.info);
-    let mut sources = Sources::new(admin, nodes, directory.iter_routes());
-    let mut stalled_since = None;
-    loop {
-        let parts: Vec<_> =
-            unfinished.drain(..).flat_map(|keys| sources.divide_interval(keys)).collect();
-        let total_count = (finished.len() + parts.len()) as u64;
-        let copy_interval = async |keys: KeyInterval| {
-            (
-                async { read_copy(sources.open_copy(&keys, selection).await?, &keys).await }.await,
-                keys,
-            )
-        };
-        let mut outcomes =
-            stream::iter(parts).map(copy_interval).buffer_unordered(MAX_CONCURRENT_COPY_COUNT);
-        let mut last_error = None;
-        while let Some((outcome, keys)) = outcomes.next().await {
-            match outcome {
-                Ok(result) => {
-                    finished.push((keys.start, result));
-                    stalled_since = None;
-                }
-                Err(Error::Client(error)) if error.is_retryable() => {
-                    unfinished.push(keys);
-                    last_error = Some(error);
-                }
-                Err(error) => return Err(error),
-            }
-            progress.report_progress("copying ranges", finished.len() as u64, total_count);
-        }
-        drop(outcomes);
-        let Some(error) = last_error else { break };
-        if stalled_since.get_or_insert_with(Instant::now).elapsed() > admin.get_options().timeout {
-            return Err(error.into());
-        }
-        tokio::time::sleep(RETRY_DELAY).await;
-        // The endpoint may be cut off, and a split or a move may be in no directory yet, because
-        // the configuration log has no majority. The replicas themselves know their epochs.
-        let survey = admin.survey_cluster().await?;
-        let nodes = survey.nodes.iter().flat_map(|node| &node.status).map(|status| &status.info);
-        sources = Sources::new(admin, nodes, survey.iter_key_routes());
+    let create_query = |keys: &KeyInterval| {
+        selection.map_or(CopyQuery::Items, |whole| CopyQuery::Statistics(whole.replace_keys(keys.clone())))
+    };
+    let mut reader = RangeReader::new(admin).await?;
+    reader.read_copies((intervals, CopyPace::Bounded), create_query, progress, read_copy).await
+}
+
+/// How many copies are open at a time.
+#[derive(Clone, Copy)]
+pub(super) enum CopyPace<'a> {
+    /// A few. An overloaded member is asked again, because another region would only be slower.
+    Bounded,
+    /// All, from any member that has room. The argument is notified once they are open.
+    AllAtOnce(Option<&'a Notify>),
+}
+
+/// Reads copies, and keeps its connections, routes and suspicions between calls.
+pub(super) struct RangeReader<'a> {
+    admin: &'a AdminClient,
+    sources: Sources,
+}
+
+impl<'a> RangeReader<'a> {
+    pub async fn new(admin: &'a AdminClient) -> Result<Self> {
+        let directory = admin.get_directory().await?;
+        let nodes = directory.iter_nodes().map(|entry| &entry.info);
+        Ok(Self { admin, sources: Sources::new(admin, nodes, directory.iter_routes()) })
     }
-    finished.sort_by(|(first, _), (second, _)| first.cmp(second));
-    Ok(finished.into_iter().map(|(_, result)| result).collect())
+
+    pub fn list_nodes(&self) -> Vec<NodeClient> {
+        self.sources.nodes.values().map(|source| source.client.clone()).collect()
+    }
+
+    /// Like [`read_interval_copies`]. Each interval that `create_query` and `read_copy` get is within one of `intervals`.
+    pub async fn read_copies<T>(
+        &mut self,
+        (intervals, pace): (Vec<KeyInterval>, CopyPace<'_>),
+        create_query: impl Fn(&KeyInterval) -> CopyQuery,
+        progress: &dyn ProgressReporter,
+        read_copy: impl AsyncFn(BackupStream, &KeyInterval) -> Result<T>,
+    ) -> Result<Vec<T>> {
+        let (mut unfinished, mut finished) = (intervals, Vec::new());
+        let mut stalled_since = None;
+        loop {
+            let sources = &self.sources;
+            let parts: Vec<_> =
+                unfinished.drain(..).flat_map(|keys| sources.divide_interval(keys)).collect();
+            let total_count = (finished.len() + parts.len()) as u64;
+            let unopened_count = AtomicUsize::new(parts.len());
+            let copy_interval = async |keys: KeyInterval| {
+                let outcome = async {
+                    let stream = sources.open_copy(&keys, &create_query(&keys), pace).await?;
+                    if let (1, CopyPace::AllAtOnce(Some(opened))) = (unopened_count.fetch_sub(1, Relaxed), pace) {
+                        opened.notify_one();
+                    }
+                    read_copy(stream, &keys).await
+                };
+                (outcome.await, keys)
+            };
+            let max_count = match pace {
+                CopyPace::Bounded => MAX_CONCURRENT_COPY_COUNT,
+                CopyPace::AllAtOnce(_) => usize::MAX,
+            };
+            let mut outcomes = stream::iter(parts).map(copy_interval).buffer_unordered(max_count);
+            let mut last_error = None;
+            while let Some((outcome, keys)) = outcomes.next().await {
+                match outcome {
+                    Ok(result) => {
+                        finished.push((keys.start, result));
+                        stalled_since = None;
+                    }
+                    Err(Error::Client(error)) if error.is_retryable() => {
+                        unfinished.push(keys);
+                        last_error = Some(error);
+                    }
+                    Err(error) => return Err(error),
+                }
+                progress.report_progress("copying ranges", finished.len() as u64, total_count);
+            }
+            drop(outcomes);
+            let Some(error) = last_error else { break };
+            let timeout = self.admin.get_options().timeout;
+            if stalled_since.get_or_insert_with(Instant::now).elapsed() > timeout {
+                return Err(error.into());
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+            // The endpoint may be cut off, and a split or a move may be in no directory yet, because
+            // the configuration log has no majority. The replicas themselves know their epochs.
+            let survey = self.admin.survey_cluster().await?;
+            let nodes = survey.nodes.iter().flat_map(|node| &node.status).map(|status| &status.info);
+            self.sources = Sources::new(self.admin, nodes, survey.iter_key_routes());
+        }
+        finished.sort_by(|(first, _), (second, _)| first.cmp(second));
+        Ok(finished.into_iter().map(|(_, result)| result).collect())
+    }
 }
 
 /// The routes of one round, and the nodes that they lead to.
@@ -148,9 +198,9 @@ impl Sources {
     async fn open_copy(
         &self,
         keys: &KeyInterval,
-        selection: Option<&SelectionQuery>,
+        query: &CopyQuery,
+        pace: CopyPace<'_>,
     ) -> Result<BackupStream> {
-        let selection = selection.map(|whole| whole.replace_keys(keys.clone()));
         let mut last_error = create_routing_error();
         let Some(route) = self.routes[..self.count_routes_up_to(&keys.start)].last() else {
             return Err(last_error.into());
@@ -162,20 +212,20 @@ impl Sources {
         loop {
             let member = members.pop();
             attempts.extend(
-                member.map(|member| member.client.open_copy(route.range, selection.as_ref())),
+                member.map(|member| member.client.open_copy(route.range, query)),
             );
             match tokio::time::timeout(self.hedge_delay, attempts.next()).await {
                 Ok(Some(Ok(copy))) if covers_interval(&copy.epoch.interval, keys) => {
                     return Ok(copy);
                 }
                 Ok(Some(Ok(_))) => return Err(create_routing_error().into()),
-                // Another region would only be slower.
                 Ok(Some(Err(error)))
                     if error.get_refusal_reason() == Some(RefusalReason::Overloaded)
                         && Instant::now() < deadline =>
                 {
                     tokio::time::sleep(OVERLOAD_DELAY).await;
-                    members.extend(member);
+                    let index = if matches!(pace, CopyPace::Bounded) { members.len() } else { 0 };
+                    members.splice(index..index, member);
                     continue;
                 }
                 Ok(Some(Err(error))) if !error.is_retryable() => return Err(error.into()),

@@ -23,7 +23,7 @@ use super::manifest::Manifest;
 use super::range_copies::read_range_copies;
 use super::restore::visit_items;
 use crate::load::connect_bulk_client;
-use crate::{Error, ProgressReporter, Result};
+use crate::{Error, NoProgress, ProgressReporter, Result};
 
 /// More than the changes per millisecond that one key can have.
 const VERSIONS_PER_MS: u64 = 1_000;
@@ -329,11 +329,16 @@ fn create_used_id_error(key: &[u8], request_id: &[u8]) -> Error {
     create_target_error(format!("request ID {id:?} was used on key {key:?}"))
 }
 
-/// Refuses a cluster whose `survey` shows a cluster version below `min_version`.
-pub(super) fn check_cluster_version(survey: &Survey, min_version: ClusterVersion) -> Result<()> {
+/// Returns the highest cluster version that a node of `survey` reports.
+pub(crate) fn find_cluster_version(survey: &Survey) -> Option<ClusterVersion> {
     let statuses = survey.nodes.iter().flat_map(|node| &node.status);
     let joined = statuses.filter(|status| status.cluster_id.is_some());
-    match joined.map(|status| status.cluster_version).max() {
+    joined.map(|status| status.cluster_version).max()
+}
+
+/// Refuses a cluster whose `survey` shows a cluster version below `min_version`.
+pub(super) fn check_cluster_version(survey: &Survey, min_version: ClusterVersion) -> Result<()> {
+    match find_cluster_version(survey) {
         Some(version) if version >= min_version => Ok(()),
         Some(version) => Err(Error::Precondition(format!(
             "the command needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
@@ -416,14 +421,6 @@ async fn list_lowest_keys(admin: &AdminClient) -> Result<Vec<Bytes>> {
         Ok(stream.epoch.interval.start.max(LOWEST_KEY))
     })
     .await
-}
-
-struct NoProgress;
-
-impl ProgressReporter for NoProgress {
-    fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
-
-    fn report_notice(&self, _: &str) {}
 }
 
 async fn write_keys(

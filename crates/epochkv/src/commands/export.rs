@@ -27,6 +27,9 @@ pub struct ExportArguments {
     /// csv or jsonl [default: from the file's extension, else jsonl with --json, else csv]
     #[arg(long)]
     format: Option<Format>,
+    /// Scan instead of taking a snapshot: needs only one reachable node, but can split transactions
+    #[arg(long)]
+    no_snapshot: bool,
     #[command(flatten)]
     interval: IntervalArguments,
 }
@@ -40,9 +43,14 @@ pub(super) async fn run_export(
     let path = arguments.output.filter(|path| path != "-");
     let default_format = if connection.json { Format::JsonLines } else { Format::Csv };
     let format = arguments.format.or(path.as_deref().and_then(Format::from_extension));
+    let options = bulk_data::ExportOptions {
+        interval,
+        format: format.unwrap_or(default_format),
+        omits_snapshot: arguments.no_snapshot,
+    };
     let export_records = async |mut output: &mut dyn Write| {
-        let (format, progress) = (format.unwrap_or(default_format), Progress::start());
-        let export = bulk_data::export_records(&admin, &interval, format, &mut output, &progress);
+        let progress = Progress::start();
+        let export = bulk_data::export_records(&admin, &options, &mut output, &progress);
         export.await.map_err(convert_error)
     };
     let Some(path) = path.filter(|path| !is_redirected_stdout(path)) else {

@@ -3,8 +3,10 @@
 //! | File | Job |
 //! |---|---|
 //! | `views` | The votes, the answers and the settlement of the queues at voting replicas |
+//! | `snapshots` | The pause of draining |
 //! | `transport` | Batched, lossy delivery to any node |
 
+mod snapshots;
 mod transport;
 mod views;
 
@@ -28,6 +30,7 @@ pub(crate) struct NodeParts<'a> {
 #[derive(Debug, Default)]
 pub(crate) struct Transactions {
     views: Views,
+    pub drain_pause: snapshots::DrainPause,
 }
 
 impl Transactions {

@@ -1,0 +1,271 @@
+//! Reads a snapshot of a live cluster, in the rounds of [`SnapshotResolver`].
+//!
+//! The first round copies everything, a few ranges at a time, and suffices unless transactions are running. Each later one
+//! pauses draining, and copies only the changes since the round before, from all ranges at once. A round that fails still
+//! shortens the next one. So no node keeps any state for a snapshot, and the pause does not grow with the data.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use epochkv_api::KeyInterval;
+use epochkv_client::{AdminClient, BackupStream, CopyQuery, NodeClient};
+use epochkv_kv::{
+    BackupItem, QueueCopy, QueueSummary, RecordSelection, SnapshotQuery, SnapshotResolver,
+};
+use futures::future::join_all;
+use tokio::sync::Notify;
+
+use super::item_merge::{distribute_effects, merge_items};
+use super::manifest::RangeEntry;
+use super::range_copies::{CopyPace, RangeReader};
+use super::range_file::{RangeWriter, read_items};
+use crate::temporary_copy::{ChunkLocation, ChunkSpool};
+use crate::{Error, NoProgress, ProgressReporter, Result};
+
+const MAX_ROUND_COUNT: u32 = 16;
+/// The time in which the drains that were proposed before a pause execute. It grows with each failed round.
+const DRAIN_DELAY: Duration = Duration::from_millis(500);
+const MAX_DRAIN_DELAY: Duration = Duration::from_secs(2);
+/// How long a round waits for a node to confirm a pause. A silent node coordinates no range for long.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What a snapshot holds.
+#[derive(Clone, Copy)]
+pub(crate) enum SnapshotScope<'a> {
+    /// All records. The first round writes its copies as range files to this directory.
+    Backup(&'a Path),
+    /// The key records of this interval.
+    Keys(&'a KeyInterval),
+}
+
+/// The copies of one key interval.
+#[derive(Default)]
+pub(super) struct SnapshotPart {
+    keys: KeyInterval,
+    /// The header of the latest copy, without counts.
+    header: RangeEntry,
+    /// The file of the first round, with its interval, which includes `keys`.
+    base: Option<(RangeEntry, KeyInterval)>,
+    /// The later items, in their order. They may also hold other keys.
+    chunks: Vec<ChunkLocation>,
+    /// The records that the queues write.
+    effects: Vec<BackupItem>,
+    next_since_s: Option<u32>,
+}
+
+impl SnapshotPart {
+    /// Returns the file of the first round with the latest header, if it has exactly the records of this part.
+    pub fn find_unchanged_file(&self) -> Option<RangeEntry> {
+        let (base, keys) = self.base.as_ref()?;
+        (*keys == self.keys && self.chunks.is_empty() && self.effects.is_empty()).then(|| RangeEntry {
+            range_id: self.header.range_id,
+            epoch_number: self.header.epoch_number,
+            max_version: self.header.max_version.max(base.max_version),
+            removed_ids: self.header.removed_ids.clone(),
+            reopened_keys: self.header.reopened_keys.clone(),
+            expired_ids: self.header.expired_ids.clone(),
+            ..base.clone()
+        })
+    }
+}
+
+/// A prefix of each key's history, with whole transactions and every write that was acknowledged before its start.
+pub(crate) struct Snapshot<'a> {
+    scope: SnapshotScope<'a>,
+    spool: ChunkSpool,
+    next_file_number: AtomicU64,
+    /// In key order.
+    pub(super) parts: Vec<SnapshotPart>,
+    /// The files of the first round.
+    pub(super) base_files: Vec<RangeEntry>,
+}
+
+impl<'a> Snapshot<'a> {
+    /// Takes a snapshot through `admin`, which fails over to every node.
+    pub async fn read_cluster(
+        admin: &AdminClient,
+        scope: SnapshotScope<'a>,
+        progress: &dyn ProgressReporter,
+    ) -> Result<Self> {
+        let (keys, spool) = match scope {
+            SnapshotScope::Backup(directory) => {
+                (KeyInterval::default(), tempfile::tempfile_in(directory)?)
+            }
+            SnapshotScope::Keys(keys) => (keys.clone(), tempfile::tempfile()?),
+        };
+        let mut snapshot = Self {
+            scope,
+            spool: ChunkSpool::new(spool),
+            next_file_number: AtomicU64::new(1),
+            parts: vec![SnapshotPart { keys: keys.clone(), ..Default::default() }],
+            base_files: Vec::new(),
+        };
+        let (mut reader, mut resolver) = (RangeReader::new(admin).await?, SnapshotResolver::new(keys));
+        let mut round_count = 0;
+        loop {
+            let (summaries, copies) = match round_count {
+                0 => snapshot.read_round(&mut reader, CopyPace::Bounded, progress).await?,
+                _ => snapshot.read_paused_round(&mut reader, round_count, progress).await?,
+            };
+            round_count += 1;
+            match resolver.resolve_round(summaries, copies) {
+                Ok(effects) => {
+                    let intervals = Vec::from_iter(snapshot.parts.iter().map(|part| &part.keys));
+                    let effects = distribute_effects(&effects, &intervals);
+                    (snapshot.parts.iter_mut().zip(effects)).for_each(|(part, items)| part.effects = items);
+                    return Ok(snapshot);
+                }
+                Err(failure) if round_count == MAX_ROUND_COUNT => {
+                    return Err(Error::Precondition(format!(
+                        "no snapshot after {round_count} rounds: {failure}; check `epochkv status`, and that this machine reaches every node"
+                    )));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn read_paused_round(
+        &mut self,
+        reader: &mut RangeReader<'_>,
+        failed_count: u32,
+        progress: &dyn ProgressReporter,
+    ) -> Result<RoundReads> {
+        let (nodes, snapshot_id) = (reader.list_nodes(), rand::random());
+        let start_delay = set_drain_pause(&nodes, snapshot_id, true).await;
+        tokio::time::sleep(start_delay + MAX_DRAIN_DELAY.min(DRAIN_DELAY * failed_count)).await;
+        let opened = Notify::new();
+        let read_round = async {
+            let reads = self.read_round(reader, CopyPace::AllAtOnce(Some(&opened)), progress).await;
+            opened.notify_one();
+            reads
+        };
+        let release_pause = async {
+            opened.notified().await;
+            set_drain_pause(&nodes, snapshot_id, false).await
+        };
+        tokio::join!(read_round, release_pause).0
+    }
+
+    async fn read_round(
+        &mut self,
+        reader: &mut RangeReader<'_>,
+        pace: CopyPace<'_>,
+        progress: &dyn ProgressReporter,
+    ) -> Result<RoundReads> {
+        let intervals = Vec::from_iter(self.parts.iter().map(|part| part.keys.clone()));
+        let create_query = |keys: &KeyInterval, records| {
+            CopyQuery::Snapshot(SnapshotQuery { keys: keys.clone(), records })
+        };
+        let summaries = reader.read_copies(
+            (intervals.clone(), CopyPace::AllAtOnce(None)),
+            |keys| create_query(keys, None),
+            &NoProgress,
+            async |stream, keys| Ok((keys.clone(), stream.decode_queues()?)),
+        );
+        let summaries = summaries.await?;
+        let omits_requests = matches!(self.scope, SnapshotScope::Keys(_));
+        let copies = reader.read_copies(
+            (intervals, pace),
+            |keys| {
+                let since_s = self.find_part(keys).next_since_s;
+                create_query(keys, Some(RecordSelection { since_s, omits_requests }))
+            },
+            progress,
+            async |stream, keys| self.save_copy(stream, keys).await,
+        );
+        let (parts, copies): (Vec<_>, _) = copies.await?.into_iter().unzip();
+        if self.base_files.is_empty() {
+            self.base_files = parts.iter().filter_map(|part| Some(part.base.clone()?.0)).collect();
+        }
+        self.parts = parts;
+        Ok((summaries, copies))
+    }
+
+    /// Returns the part that includes `keys`.
+    fn find_part(&self, keys: &KeyInterval) -> &SnapshotPart {
+        &self.parts[self.parts.partition_point(|part| !part.keys.ends_after(&keys.start))]
+    }
+
+    async fn save_copy(
+        &self,
+        mut stream: BackupStream,
+        keys: &KeyInterval,
+    ) -> Result<(SnapshotPart, (KeyInterval, QueueCopy))> {
+        let (earlier, copy) = (self.find_part(keys), stream.decode_queues::<QueueCopy>()?);
+        let mut part = SnapshotPart {
+            keys: keys.clone(),
+            header: RangeEntry {
+                range_id: stream.epoch.range.0,
+                epoch_number: stream.epoch.number,
+                max_version: stream.version_floor,
+                removed_ids: stream.removed_ids.clone(),
+                reopened_keys: stream.reopened_keys.compute_intersection(&keys.into()),
+                expired_ids: stream.expired_ids.clone(),
+                ..RangeEntry::default()
+            },
+            next_since_s: Some(copy.next_since_s),
+            ..Default::default()
+        };
+        // After a purge of tombstones the node sends everything, which replaces the earlier copies.
+        if stream.is_delta {
+            (part.base, part.chunks) = (earlier.base.clone(), earlier.chunks.clone());
+        }
+        if let (SnapshotScope::Backup(directory), None) = (self.scope, earlier.next_since_s) {
+            let mut writer = self.create_file(directory, &part)?;
+            while let Some(items) = stream.receive_items().await? {
+                writer.write_items(items.into_iter().filter(|item| keys.contains(&item.key)))?;
+            }
+            let task = tokio::task::spawn_blocking(|| writer.finish_file());
+            part.base = Some((task.await.expect("finish_file does not panic")?, keys.clone()));
+        } else {
+            while let Some(chunk) = stream.receive_encoded_items().await? {
+                part.chunks.push(self.spool.append_chunk(&chunk)?);
+            }
+        }
+        Ok((part, (keys.clone(), copy)))
+    }
+
+    /// Starts a further file in `directory`, with the header of `part`.
+    pub(super) fn create_file(&self, directory: &Path, part: &SnapshotPart) -> Result<RangeWriter> {
+        let file_number = self.next_file_number.fetch_add(1, Ordering::Relaxed);
+        // A file has no tombstones, so only its entry has their versions.
+        let max_version = part.base.iter().map(|(base, _)| base.max_version).fold(part.header.max_version, u64::max);
+        RangeWriter::create(directory, RangeEntry { file_number, max_version, ..part.header.clone() })
+    }
+
+    /// Returns the count of intervals into which the snapshot is divided.
+    pub fn get_part_count(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// Returns the records of the part at `index`. Its key records come first, in key order, and include tombstones.
+    pub fn read_part(&self, index: usize) -> Result<Vec<BackupItem>> {
+        let part = &self.parts[index];
+        let mut items = match (&part.base, self.scope) {
+            (Some((base, _)), SnapshotScope::Backup(directory)) => read_items(directory, base)?,
+            _ => Vec::new(),
+        };
+        for location in &part.chunks {
+            let chunk = BackupItem::decode_items(&self.spool.read_chunk(location)?);
+            items.extend(chunk.map_err(std::io::Error::other)?);
+        }
+        items.retain(|item| part.keys.contains(&item.key));
+        items.extend(part.effects.iter().cloned());
+        Ok(merge_items(items))
+    }
+}
+
+type RoundReads = (Vec<(KeyInterval, QueueSummary)>, Vec<(KeyInterval, QueueCopy)>);
+
+/// Requests or releases the pause on `nodes`, and returns the time until it has started on all that answer.
+async fn set_drain_pause(nodes: &[NodeClient], snapshot_id: u64, is_paused: bool) -> Duration {
+    let call_node = async |node: &NodeClient| {
+        let node = node.clone();
+        // The call outlasts the timeout, so that a distant node pauses too.
+        let call = tokio::spawn(async move { node.set_drain_pause(snapshot_id, is_paused).await });
+        tokio::time::timeout(PAUSE_TIMEOUT, call).await.ok()?.ok()?.ok()
+    };
+    join_all(nodes.iter().map(call_node)).await.into_iter().flatten().max().unwrap_or_default()
+}

@@ -1,0 +1,80 @@
+//! The pause of draining during a snapshot's round. No result depends on it: a round checks that nothing has drained.
+//!
+//! Queues grow during a pause, and any client that may read can request one. So each pause is short, and a gap follows it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// The longest pause. It ends the pause of a client that has died.
+const MAX_PAUSE_US: u64 = 8_000_000;
+/// The shortest time between two pauses, in which every key gets a `Settle` that drains.
+const MIN_GAP_US: u64 = 1_000_000;
+/// The most snapshots that a pause waits for.
+const MAX_SNAPSHOT_COUNT: usize = 1024;
+
+/// When this node's coordinators propose no drain.
+#[derive(Debug, Default)]
+pub(crate) struct DrainPause {
+    /// The monotonic times of the latest pause.
+    interval_us: Option<Range<u64>>,
+    /// The snapshots that have requested it, and not yet released it.
+    snapshot_ids: BTreeSet<u64>,
+}
+
+impl DrainPause {
+    pub fn is_active(&self, now_us: u64) -> bool {
+        self.interval_us.as_ref().is_some_and(|interval| interval.contains(&now_us))
+    }
+
+    /// Joins the latest pause, or else schedules one. Returns the time until it starts.
+    pub fn request_pause(&mut self, snapshot_id: u64, now_us: u64) -> u64 {
+        let start_us = match &self.interval_us {
+            Some(interval) if now_us < interval.end => interval.start,
+            ended => {
+                let start_us = ended.as_ref().map_or(0, |ended| ended.end + MIN_GAP_US).max(now_us);
+                self.interval_us = Some(start_us..start_us + MAX_PAUSE_US);
+                self.snapshot_ids.clear();
+                start_us
+            }
+        };
+        if self.snapshot_ids.len() < MAX_SNAPSHOT_COUNT {
+            self.snapshot_ids.insert(snapshot_id);
+        }
+        start_us.saturating_sub(now_us)
+    }
+
+    /// Ends the pause, unless another snapshot needs it.
+    pub fn release_pause(&mut self, snapshot_id: u64, now_us: u64) {
+        if self.snapshot_ids.remove(&snapshot_id)
+            && self.snapshot_ids.is_empty()
+            && let Some(interval) = &mut self.interval_us
+        {
+            interval.end = interval.end.min(now_us);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pause_ends_when_its_last_snapshot_releases_it() {
+        let mut pause = DrainPause::default();
+        assert_eq!([1, 2].map(|snapshot_id| pause.request_pause(snapshot_id, 10)), [0, 0]);
+        pause.release_pause(1, 20);
+        assert!(pause.is_active(20));
+        pause.release_pause(2, 30);
+        assert!(!pause.is_active(30));
+    }
+
+    #[test]
+    fn repeated_requests_leave_gaps_for_draining() {
+        let mut pause = DrainPause::default();
+        let inactive_times_s = (0..20).filter(|&time_s| {
+            pause.request_pause(time_s, time_s * 1_000_000);
+            !pause.is_active(time_s * 1_000_000)
+        });
+        assert_eq!(Vec::from_iter(inactive_times_s), [8, 17]);
+    }
+}
