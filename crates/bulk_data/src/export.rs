@@ -6,8 +6,7 @@ use std::io::Write;
 
 use bytes::Bytes;
 use epochkv_api::{ClusterVersion, Directory, KeyInterval};
-use epochkv_client::{AdminClient, Client, Scan};
-use epochkv_kv::RestoredRecord;
+use epochkv_client::{AdminClient, Client, ReadResult, Scan};
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 
@@ -66,18 +65,32 @@ async fn export_snapshot(
     let admin = connect_all_nodes(admin, admin.get_cluster_id().await?).await?;
     let scope = SnapshotScope::Keys(&options.interval);
     let snapshot = Snapshot::read_cluster(&admin, scope, progress).await?;
+    let read_present_keys = |index: usize| -> Result<Vec<_>> {
+        let states = snapshot.read_part(index)?.into_iter().filter_map(|item| {
+            let ReadResult { value, lifetime, .. } = item.record.find_key_state()?;
+            Some((item.key, value?, lifetime))
+        });
+        Ok(states.collect())
+    };
+    let indexes = Vec::from_iter(0..snapshot.get_part_count());
+    let has_deadline = |&index: &usize| -> Result<bool> {
+        Ok(read_present_keys(index)?.iter().any(|(.., lifetime)| !lifetime.is_unlimited()))
+    };
+    // Only CSV has a header that depends on them.
+    let mut has_lifetimes = false;
+    for indexes in indexes.chunks(MAX_MERGED_PART_COUNT).filter(|_| options.format == Format::Csv) {
+        has_lifetimes = has_lifetimes
+            || indexes.par_iter().map(has_deadline).collect::<Result<Vec<_>>>()?.contains(&true);
+    }
     let format_part = |&index: &usize| {
-        let (items, mut text) = (snapshot.read_part(index)?, Vec::new());
-        let records = Vec::from_iter(items.iter().filter_map(|item| match &item.record {
-            RestoredRecord::Key { value, .. } => Some((&item.key[..], value.as_deref()?)),
-            _ => None,
-        }));
-        options.format.write_records(records.iter().copied(), &mut text).map_err(Error::Output)?;
+        let (records, mut text) = (read_present_keys(index)?, Vec::new());
+        let rows = records.iter().map(|(key, value, lifetime)| (&key[..], &value[..], *lifetime));
+        options.format.write_rows(rows, has_lifetimes, &mut text).map_err(Error::Output)?;
         Ok((text, records.len() as u64))
     };
-    output.write_all(options.format.get_header()).map_err(Error::Output)?;
+    output.write_all(&options.format.format_header(has_lifetimes)).map_err(Error::Output)?;
     let (mut record_count, part_count) = (0, snapshot.get_part_count());
-    for indexes in Vec::from_iter(0..part_count).chunks(MAX_MERGED_PART_COUNT) {
+    for indexes in indexes.chunks(MAX_MERGED_PART_COUNT) {
         for (text, count) in indexes.par_iter().map(format_part).collect::<Result<Vec<_>>>()? {
             output.write_all(&text).map_err(Error::Output)?;
             record_count += count;
@@ -101,7 +114,7 @@ async fn export_scans(
     let part_count = parts.len() as u64;
     let scans = stream::iter(parts).map(|part| scan_interval(&client, part, format));
     let mut buffers = scans.buffered(MAX_CONCURRENT_SCAN_COUNT);
-    output.write_all(format.get_header()).map_err(Error::Output)?;
+    output.write_all(&format.get_header()).map_err(Error::Output)?;
     let (mut record_count, mut finished_count) = (0, 0);
     while let Some((buffer, count)) = buffers.try_next().await? {
         buffer.copy_pages(output).map_err(Error::Output)?;

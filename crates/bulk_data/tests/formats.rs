@@ -17,7 +17,7 @@ fn read_pairs(format: Format, content: &[u8]) -> Pairs {
 }
 
 fn write_pairs(format: Format, pairs: &Pairs) -> Vec<u8> {
-    let mut output = format.get_header().to_vec();
+    let mut output = format.get_header();
     format.write_records(pairs.iter().map(|(k, v)| (&k[..], &v[..])), &mut output).unwrap();
     output
 }

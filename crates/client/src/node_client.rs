@@ -6,7 +6,9 @@ use epochkv_api::{
     BootId, CommandTicket, ConfigAnswer, ConfigQuery, Directory, Epoch, Genesis, NodeId,
     NodeStatus, OperatorCommand, RangeId, ReplicaStatus,
 };
-use epochkv_kv::{BackupItem, ExpiredIdSet, RemovedIdSet, SelectionQuery, SelectionStats, SnapshotQuery};
+use epochkv_kv::{
+    BackupItem, ExpiredIdSet, RemovedIdSet, SelectionQuery, SelectionStats, SnapshotQuery,
+};
 use tokio::{sync::OnceCell, time::Duration};
 use tonic::{Status, Streaming};
 
@@ -258,14 +260,22 @@ impl NodeClient {
     }
 
     /// Requests or releases a pause of draining for a snapshot, and returns the time until it starts.
-    pub async fn set_drain_pause(&self, snapshot_id: u64, is_paused: bool) -> Result<Duration, Error> {
+    pub async fn set_drain_pause(
+        &self,
+        snapshot_id: u64,
+        is_paused: bool,
+    ) -> Result<Duration, Error> {
         let request = proto::SetDrainPauseRequest { snapshot_id, is_paused };
         let response = self.call(|mut stub| async move { stub.set_drain_pause(request).await });
         Ok(Duration::from_micros(response.await?.start_delay_us))
     }
 
     /// Like [`Self::open_backup`], with what `query` selects.
-    pub async fn open_copy(&self, range: RangeId, query: &CopyQuery) -> Result<BackupStream, Error> {
+    pub async fn open_copy(
+        &self,
+        range: RangeId,
+        query: &CopyQuery,
+    ) -> Result<BackupStream, Error> {
         let mut request = proto::BackupRequest {
             range_id: range.0,
             keeps_id_sets: true,
@@ -295,6 +305,7 @@ impl NodeClient {
             reopened_keys: proto::decode_optional_json(&header.reopened_keys)?.unwrap_or_default(),
             expired_ids: proto::decode_optional_json(&header.expired_ids)?,
             selection_stats: proto::decode_optional_json(&header.selection_stats)?,
+            has_queues: header.has_queues,
             is_delta: header.is_delta,
             queues: header.queues,
             chunks,
@@ -353,6 +364,8 @@ pub struct BackupStream {
     pub expired_ids: Option<ExpiredIdSet>,
     /// What the range holds of the selection of [`NodeClient::open_copy`].
     pub selection_stats: Option<SelectionStats>,
+    /// Whether the range has queues, whose writes the items lack.
+    pub has_queues: bool,
     /// Whether the items are only the changes that a [`CopyQuery::Snapshot`] has asked for.
     pub is_delta: bool,
     queues: bytes::Bytes,
@@ -380,7 +393,8 @@ impl BackupStream {
             return Ok(T::default());
         }
         let queues = postcard::from_bytes(&self.queues);
-        Ok(queues.map_err(|error| Refusal::invalid(format!("the queues are malformed: {error}")))?)
+        Ok(queues
+            .map_err(|error| Refusal::invalid(format!("the queues are malformed: {error}")))?)
     }
 }
 

@@ -46,7 +46,9 @@ impl CopyBudget {
     fn reserve_store(&self, store: &Store) -> Result<OwnedSemaphorePermit, Refusal> {
         let stats = store.get_stats();
         let queue_bytes = store.get_unsettled_bytes();
-        self.reserve_bytes(stats.data_bytes + stats.tombstone_bytes + queue_bytes + CHUNK_SIZE as u64)
+        self.reserve_bytes(
+            stats.data_bytes + stats.tombstone_bytes + queue_bytes + CHUNK_SIZE as u64,
+        )
     }
 
     /// A `size` above the budget takes all of it.
@@ -68,7 +70,9 @@ pub async fn start_backup(
     let range = RangeId(request.range_id);
     let selection: Option<SelectionQuery> = decode_optional_json(&request.id_selection)?;
     let query: Option<SnapshotQuery> = decode_optional_json(&request.snapshot_query)?;
-    let has_requests = query.as_ref().is_none_or(|query| query.records.is_some_and(|records| !records.omits_requests));
+    let has_requests = query
+        .as_ref()
+        .is_none_or(|query| query.records.is_some_and(|records| !records.omits_requests));
     if has_requests || selection.is_some() {
         role.require_role(Role::Admin)?;
     }
@@ -104,7 +108,11 @@ pub async fn start_backup(
     Ok(ReceiverStream::new(receiver))
 }
 
-fn send_statistics(copy: RangeCopy, query: SelectionQuery, permit: OwnedSemaphorePermit) -> ChunkStream {
+fn send_statistics(
+    copy: RangeCopy,
+    query: SelectionQuery,
+    permit: OwnedSemaphorePermit,
+) -> ChunkStream {
     let (sender, receiver) = mpsc::channel(1);
     tokio::task::spawn_blocking(move || {
         let _permit = permit;
@@ -190,6 +198,7 @@ fn create_header(RangeCopy { epoch, store, horizon_s }: &RangeCopy) -> BackupChu
         epoch: encode_json(epoch),
         version_floor: store.get_version_floor(),
         is_confirmed: true,
+        has_queues: store.iter_queued_keys().next().is_some(),
         removed_ids: removed_ids.as_ref().map(encode_json).unwrap_or_default(),
         reopened_keys: encode_json(&store.export_reopened_keys(&epoch.interval)),
         expired_ids: store
@@ -219,7 +228,9 @@ fn iter_items<'a>(
     query: Option<&'a SnapshotQuery>,
 ) -> Box<dyn Iterator<Item = BackupItem> + Send + 'a> {
     match query {
-        Some(SnapshotQuery { keys, records: Some(records) }) => store.iter_selected_items(keys, *records),
+        Some(SnapshotQuery { keys, records: Some(records) }) => {
+            store.iter_selected_items(keys, *records)
+        }
         Some(SnapshotQuery { records: None, .. }) => Box::new(std::iter::empty()),
         None => Box::new(store.iter_backup_items()),
     }

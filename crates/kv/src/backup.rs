@@ -100,7 +100,7 @@ impl BackupItem {
     ///
     /// The command is idempotent, so it leaves no request record of its own. Its status is
     /// `Applied`, or `ConditionFailed` if the store has this request record already, or a key
-    /// record with the same or a higher version.
+    /// record with the same or a higher version. It is `Cancelled` on a key with a queue.
     pub fn into_command(self) -> Command {
         Command {
             key: self.key,

@@ -52,7 +52,10 @@ pub use request_id::{
     GENERATED_LIFETIME_S, find_embedded_time, format_request_id, format_request_id_with_lifetime,
     get_request_expiry_s, is_permanent_id, normalize_request_id,
 };
-pub use snapshot::{QueueCopy, QueueEffects, QueueSummary, RecordSelection, RoundFailure, SalvagedQueues, SnapshotQuery, SnapshotResolver};
+pub use snapshot::{
+    QueueCopy, QueueEffects, QueueSummary, RecordSelection, RoundFailure, SalvagedQueues,
+    SnapshotQuery, SnapshotResolver,
+};
 pub use store::{
     ACCESS_GROUP_SIZE, Access, ExpiringKey, ExpiryChange, IdFingerprint, LostRecords,
     MAX_COPIED_VALUE_SIZE, MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats,

@@ -24,7 +24,8 @@ pub async fn create_backup(
     let cluster_id = admin.get_cluster_id().await?;
     let admin = &connect_all_nodes(admin, cluster_id).await?;
     let _claim = DirectoryClaim::create(directory)?;
-    let snapshot = Snapshot::read_cluster(admin, SnapshotScope::Backup(directory), progress).await?;
+    let snapshot =
+        Snapshot::read_cluster(admin, SnapshotScope::Backup(directory), progress).await?;
     let finished_at_ms = admin.get_cluster_time_ms().await?;
     let ranges = write_final_files(&snapshot, directory, progress)?;
     let manifest =

@@ -19,12 +19,12 @@ use serde::Serialize;
 
 pub(crate) use self::create::connect_all_nodes;
 pub use self::create::create_backup;
-pub(crate) use self::snapshot::{Snapshot, SnapshotScope};
-pub(crate) use self::target::find_cluster_version;
 pub use self::id_removal::{IdRemovalOptions, IdRemovalPlan};
 pub use self::id_reopening::{read_fenced_keys, reopen_keys};
 pub use self::restore::{RestoreOptions, RestoreSummary, check_backup, restore_backup};
 pub use self::salvage::{SalvageReport, SalvagedInterval, salvage_backup};
+pub(crate) use self::snapshot::{Snapshot, SnapshotScope};
+pub(crate) use self::target::find_cluster_version;
 
 /// The content of a backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]

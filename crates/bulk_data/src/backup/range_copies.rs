@@ -42,7 +42,9 @@ pub(super) async fn read_interval_copies<T>(
     read_copy: impl AsyncFn(BackupStream, &KeyInterval) -> Result<T>,
 ) -> Result<Vec<T>> {
     let create_query = |keys: &KeyInterval| {
-        selection.map_or(CopyQuery::Items, |whole| CopyQuery::Statistics(whole.replace_keys(keys.clone())))
+        selection.map_or(CopyQuery::Items, |whole| {
+            CopyQuery::Statistics(whole.replace_keys(keys.clone()))
+        })
     };
     let mut reader = RangeReader::new(admin).await?;
     reader.read_copies((intervals, CopyPace::Bounded), create_query, progress, read_copy).await
@@ -93,7 +95,9 @@ impl<'a> RangeReader<'a> {
             let copy_interval = async |keys: KeyInterval| {
                 let outcome = async {
                     let stream = sources.open_copy(&keys, &create_query(&keys), pace).await?;
-                    if let (1, CopyPace::AllAtOnce(Some(opened))) = (unopened_count.fetch_sub(1, Relaxed), pace) {
+                    if let (1, CopyPace::AllAtOnce(Some(opened))) =
+                        (unopened_count.fetch_sub(1, Relaxed), pace)
+                    {
                         opened.notify_one();
                     }
                     read_copy(stream, &keys).await
@@ -130,7 +134,8 @@ impl<'a> RangeReader<'a> {
             // The endpoint may be cut off, and a split or a move may be in no directory yet, because
             // the configuration log has no majority. The replicas themselves know their epochs.
             let survey = self.admin.survey_cluster().await?;
-            let nodes = survey.nodes.iter().flat_map(|node| &node.status).map(|status| &status.info);
+            let nodes =
+                survey.nodes.iter().flat_map(|node| &node.status).map(|status| &status.info);
             self.sources = Sources::new(self.admin, nodes, survey.iter_key_routes());
         }
         finished.sort_by(|(first, _), (second, _)| first.cmp(second));
@@ -211,9 +216,7 @@ impl Sources {
         let (mut attempts, deadline) = (FuturesUnordered::new(), Instant::now() + self.timeout);
         loop {
             let member = members.pop();
-            attempts.extend(
-                member.map(|member| member.client.open_copy(route.range, query)),
-            );
+            attempts.extend(member.map(|member| member.client.open_copy(route.range, query)));
             match tokio::time::timeout(self.hedge_delay, attempts.next()).await {
                 Ok(Some(Ok(copy))) if covers_interval(&copy.epoch.interval, keys) => {
                     return Ok(copy);

@@ -33,16 +33,16 @@ impl RangeWriter {
         Ok(Self { file, temporary_path, hasher: Xxh3::new(), entry })
     }
 
-    /// Appends `items`. Of a tombstone only the version counts.
+    /// Appends `items`. Of a tombstone only the version counts, unless it tells how a hold has ended.
     pub fn write_items(&mut self, items: impl Iterator<Item = BackupItem>) -> Result<()> {
         let mut bytes = Vec::new();
         for item in items {
-            if let RestoredRecord::Key { value, version } = &item.record {
-                self.entry.max_version = self.entry.max_version.max(*version);
-                if value.is_none() {
+            if let Some(state) = item.record.find_key_state() {
+                self.entry.max_version = self.entry.max_version.max(state.version);
+                if state.value.is_none() && state.lifetime.is_unlimited() {
                     continue;
                 }
-                self.entry.key_count += 1;
+                self.entry.key_count += u64::from(state.value.is_some());
             } else if matches!(item.record, RestoredRecord::Request { .. }) {
                 self.entry.request_count += 1;
             }

@@ -2,15 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
-use epochkv_api::format_count;
-use epochkv_client::{AdminClient, Command, WriteResult, WriteStatus};
+use epochkv_api::{ClusterVersion, format_count};
+use epochkv_client::{AdminClient, Command, ReadResult, WriteResult, WriteStatus};
 use epochkv_kv::{BackupItem, RestoredRecord, get_request_expiry_s, normalize_request_id};
 use serde::Serialize;
 
 use super::create::connect_all_nodes;
 use super::manifest::{Manifest, RangeEntry};
 use super::range_file::read_items;
-use super::target::Target;
+use super::target::{Target, check_cluster_version};
 use super::verification::{create_conflict_error, verify_restore};
 use super::{BackupGaps, BackupSummary};
 use crate::load::{KeySample, LoadObserver, connect_load_clients, split_ranges, write_commands};
@@ -94,21 +94,27 @@ pub async fn restore_backup(
     let horizon_ms = target.as_ref().map_or(0, |target| target.horizon_ms);
     let (mut sample, mut total_count) = (KeySample::default(), 0);
     let (mut fingerprint_item_count, mut has_uppercase_uuids) = (0, false);
+    let (mut has_lifetimes, mut has_part_results) = (false, false);
     visit_items(directory, &manifest, progress, |item| {
         if !is_expired(item, horizon_ms) {
             total_count += 1;
             sample.add_backup_item(item);
         }
         match &item.record {
-            RestoredRecord::Request { request_id, .. } => {
-                has_uppercase_uuids |= normalize_request_id(request_id) != request_id
+            RestoredRecord::Request { request_id, result, .. } => {
+                has_uppercase_uuids |= normalize_request_id(request_id) != request_id;
+                has_part_results |= result.is_part_result();
             }
+            RestoredRecord::KeyWithLifetime(_) => has_lifetimes = true,
             RestoredRecord::Fingerprints(_) => fingerprint_item_count += 1,
             _ => {}
         }
         target.as_ref().map_or(Ok(()), |target| target.check_item(item))
     })?;
     let mut target = target?;
+    if has_lifetimes || has_part_results {
+        check_cluster_version(&admin.survey_cluster().await?, ClusterVersion::V5)?;
+    }
     let version_floor = target.prepare_ranges(&manifest).await?;
     split_ranges(admin, sample, progress).await;
     let mut observer = RestoreObserver {
@@ -144,6 +150,10 @@ pub async fn restore_backup(
             verify_restore(admin, &target, (directory, &manifest), version_floor, progress);
         result.await.map_err(|error| Error::Incomplete(Box::new(error)))?;
     }
+    if has_lifetimes {
+        let result = target.resume_expiry(version_floor + 1).await;
+        result.map_err(|error| Error::Incomplete(Box::new(error)))?;
+    }
     Ok(RestoreSummary { backup: manifest.get_summary(), version_floor })
 }
 
@@ -176,7 +186,9 @@ fn is_expired(item: &BackupItem, horizon_ms: u64) -> bool {
 
 /// A request record keeps its original result, with the source's version.
 pub(super) fn renumber_item(mut item: BackupItem, version_floor: u64) -> BackupItem {
-    if let RestoredRecord::Key { version, .. } = &mut item.record {
+    if let RestoredRecord::Key { version, .. }
+    | RestoredRecord::KeyWithLifetime(ReadResult { version, .. }) = &mut item.record
+    {
         *version = version_floor + 1;
     }
     item
@@ -199,6 +211,9 @@ impl LoadObserver for RestoreObserver<'_> {
     fn record_result(&mut self, WriteResult { status, version, .. }: WriteResult) -> Result<()> {
         if status == WriteStatus::Applied {
             return Ok(());
+        }
+        if status != WriteStatus::ConditionFailed {
+            return Err(create_conflict_error("a key is in use by a transaction".into()));
         }
         self.has_conflict = true;
         if version > self.version_floor + 1 {

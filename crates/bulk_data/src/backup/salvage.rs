@@ -1,18 +1,20 @@
 //! Writes a backup from the data directories of stopped nodes, without a cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use epochkv_api::{KeyInterval, KeySet};
 use epochkv_client::get_unix_ms;
-use epochkv_kv::RemovedIdSet;
+use epochkv_kv::{BackupItem, RemovedIdSet, SalvagedQueues};
 use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRange, run_salvage};
 use epochkv_storage::OsFileSystem;
 
 use super::BackupSummary;
+use super::item_merge::{distribute_effects, merge_items};
 use super::manifest::{Manifest, RangeEntry};
 use super::output_directory::DirectoryClaim;
-use super::range_file::{RangeWriter, remove_file};
+use super::range_file::{RangeWriter, read_items, remove_file};
 use crate::{Error, ProgressReporter, Result};
 
 /// The count of records that are encoded in one piece.
@@ -38,6 +40,8 @@ pub struct SalvageReport {
     pub intervals: Vec<SalvagedInterval>,
     /// The keys that no directory holds, in key order.
     pub missing_keys: Vec<KeyInterval>,
+    /// The other keys that share unsettled transactions with incomplete or missing ones, or depend on such a key.
+    pub dependent_keys: BTreeSet<Bytes>,
     /// Each damage that was found, with its data directory.
     pub damages: Vec<(PathBuf, String)>,
 }
@@ -102,7 +106,7 @@ pub fn salvage_backup(
     let directories = directories.collect::<Result<Vec<_>>>()?;
     let directory_count = directories.len() as u64;
     let (mut cluster_id, mut damages, mut missing_keys) = (0, Vec::new(), Vec::new());
-    let mut files = Vec::new();
+    let (mut files, mut queues) = (Vec::new(), SalvagedQueues::default());
     let convert_error =
         |index: usize, error| create_directory_error(&data_directories[index], error);
     run_salvage(&directories, are_latest, convert_error, |step| {
@@ -112,6 +116,7 @@ pub fn salvage_backup(
             }
             SalvageStep::Planned(surveys, plan) => {
                 files.drain(..).try_for_each(|(entry, _)| remove_file(output_directory, &entry))?;
+                queues = SalvagedQueues::default();
                 cluster_id = get_cluster_id(data_directories, surveys)?;
                 damages = list_damages(data_directories, surveys);
                 missing_keys = plan.get_missing_keys().to_vec();
@@ -119,6 +124,7 @@ pub fn salvage_backup(
             SalvageStep::Read(index, ranges) => {
                 for (source_index, range) in ranges {
                     for keys in &range.description.intervals {
+                        queues.add_store(&range.store, keys);
                         let file_number = files.len() as u64 + 1;
                         let entry = write_range_file(&range, keys, output_directory, file_number)?;
                         let interval = SalvagedInterval {
@@ -142,28 +148,60 @@ pub fn salvage_backup(
         )));
     }
     files.sort_by(|(_, left), (_, right)| left.keys.start.cmp(&right.keys.start));
-    let (mut entries, intervals): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+    let (entries, intervals): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+    let defective = intervals.iter().filter(|interval| interval.description.defect.is_some());
+    let incomplete_keys =
+        KeySet::from_iter(defective.map(|interval| &interval.keys).chain(&missing_keys).cloned());
+    let (effects, dependent_keys) = queues.resolve_queues(&incomplete_keys);
+    let effects = distribute_effects(
+        &effects,
+        &Vec::from_iter(intervals.iter().map(|interval| &interval.keys)),
+    );
+    let entries = entries.into_iter().zip(effects);
+    let entries = entries.map(|(entry, effects)| add_effects(output_directory, entry, effects));
+    let mut entries = entries.collect::<Result<Vec<_>>>()?;
     // Missing keys have no entry of their own, and a restore adopts the IDs of all entries in every range.
     missing_keys.iter().for_each(|keys| add_lost_requests(&mut entries[0], keys));
-    let manifest = create_manifest(cluster_id, entries, &intervals, &missing_keys);
+    let dependent_intervals = dependent_keys.iter().map(|key| KeyInterval {
+        start: key.clone(),
+        end: Some([key, &b"\0"[..]].concat().into()),
+    });
+    let incomplete_keys = incomplete_keys.compute_union(&dependent_intervals.collect());
+    let manifest = create_manifest(cluster_id, entries, &intervals, &incomplete_keys);
     manifest.save(output_directory)?;
-    Ok(SalvageReport { backup: manifest.get_summary(), intervals, missing_keys, damages })
+    let backup = manifest.get_summary();
+    Ok(SalvageReport { backup, intervals, missing_keys, dependent_keys, damages })
+}
+
+/// Replaces the file of `entry` by one that also has the `effects` of its queues.
+fn add_effects(
+    directory: &Path,
+    entry: RangeEntry,
+    effects: Vec<BackupItem>,
+) -> Result<RangeEntry> {
+    if effects.is_empty() {
+        return Ok(entry);
+    }
+    let mut items = read_items(directory, &entry)?;
+    items.extend(effects);
+    let header = RangeEntry { key_count: 0, request_count: 0, byte_count: 0, ..entry };
+    let mut writer = RangeWriter::create(directory, header)?;
+    writer.write_items(merge_items(items).into_iter())?;
+    writer.finish_file()
 }
 
 fn create_manifest(
     cluster_id: u64,
     ranges: Vec<RangeEntry>,
     intervals: &[SalvagedInterval],
-    missing_keys: &[KeyInterval],
+    incomplete_keys: &KeySet,
 ) -> Manifest {
     // A restore raises the versions by the time since `started_at_ms`, in which lost writes may have used some.
     let horizons_s = intervals.iter().map(|interval| interval.description.horizon_s);
     let oldest_s = horizons_s.filter(|&horizon_s| horizon_s > 0).min();
     let finished_at_ms = get_unix_ms();
     let started_at_ms = oldest_s.map_or(finished_at_ms, |horizon_s| u64::from(horizon_s) * 1000);
-    let defective = intervals.iter().filter(|interval| interval.description.defect.is_some());
-    let incomplete_keys = defective.map(|interval| &interval.keys).chain(missing_keys).cloned();
-    let incomplete_keys = KeySet::from_iter(incomplete_keys).iter_intervals().collect();
+    let incomplete_keys = incomplete_keys.iter_intervals().collect();
     Manifest { cluster_id, started_at_ms, finished_at_ms, ranges, incomplete_keys }
 }
 

@@ -58,14 +58,16 @@ impl SnapshotPart {
     /// Returns the file of the first round with the latest header, if it has exactly the records of this part.
     pub fn find_unchanged_file(&self) -> Option<RangeEntry> {
         let (base, keys) = self.base.as_ref()?;
-        (*keys == self.keys && self.chunks.is_empty() && self.effects.is_empty()).then(|| RangeEntry {
-            range_id: self.header.range_id,
-            epoch_number: self.header.epoch_number,
-            max_version: self.header.max_version.max(base.max_version),
-            removed_ids: self.header.removed_ids.clone(),
-            reopened_keys: self.header.reopened_keys.clone(),
-            expired_ids: self.header.expired_ids.clone(),
-            ..base.clone()
+        (*keys == self.keys && self.chunks.is_empty() && self.effects.is_empty()).then(|| {
+            RangeEntry {
+                range_id: self.header.range_id,
+                epoch_number: self.header.epoch_number,
+                max_version: self.header.max_version.max(base.max_version),
+                removed_ids: self.header.removed_ids.clone(),
+                reopened_keys: self.header.reopened_keys.clone(),
+                expired_ids: self.header.expired_ids.clone(),
+                ..base.clone()
+            }
         })
     }
 }
@@ -101,7 +103,8 @@ impl<'a> Snapshot<'a> {
             parts: vec![SnapshotPart { keys: keys.clone(), ..Default::default() }],
             base_files: Vec::new(),
         };
-        let (mut reader, mut resolver) = (RangeReader::new(admin).await?, SnapshotResolver::new(keys));
+        let (mut reader, mut resolver) =
+            (RangeReader::new(admin).await?, SnapshotResolver::new(keys));
         let mut round_count = 0;
         loop {
             let (summaries, copies) = match round_count {
@@ -113,7 +116,8 @@ impl<'a> Snapshot<'a> {
                 Ok(effects) => {
                     let intervals = Vec::from_iter(snapshot.parts.iter().map(|part| &part.keys));
                     let effects = distribute_effects(&effects, &intervals);
-                    (snapshot.parts.iter_mut().zip(effects)).for_each(|(part, items)| part.effects = items);
+                    (snapshot.parts.iter_mut().zip(effects))
+                        .for_each(|(part, items)| part.effects = items);
                     return Ok(snapshot);
                 }
                 Err(failure) if round_count == MAX_ROUND_COUNT => {
@@ -231,8 +235,15 @@ impl<'a> Snapshot<'a> {
     pub(super) fn create_file(&self, directory: &Path, part: &SnapshotPart) -> Result<RangeWriter> {
         let file_number = self.next_file_number.fetch_add(1, Ordering::Relaxed);
         // A file has no tombstones, so only its entry has their versions.
-        let max_version = part.base.iter().map(|(base, _)| base.max_version).fold(part.header.max_version, u64::max);
-        RangeWriter::create(directory, RangeEntry { file_number, max_version, ..part.header.clone() })
+        let max_version = part
+            .base
+            .iter()
+            .map(|(base, _)| base.max_version)
+            .fold(part.header.max_version, u64::max);
+        RangeWriter::create(
+            directory,
+            RangeEntry { file_number, max_version, ..part.header.clone() },
+        )
     }
 
     /// Returns the count of intervals into which the snapshot is divided.

@@ -10,7 +10,10 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use epochkv_api::{ClusterVersion, OperatorCommand};
-use epochkv_client::{AdminClient, Client, Operation, Survey, WriteResult, WriteStatus};
+use epochkv_client::{
+    AdminClient, BackupStream, Client, Operation, ReadResult, Refusal, RefusalReason, Survey,
+    WriteResult, WriteStatus,
+};
 use epochkv_kv::{
     BackupItem, ExpiredIdSet, IdFingerprint, RemovalStep, RemovedIdSet, RestoredRecord,
     compute_id_fingerprint, get_request_expiry_s, is_id_in_sets, is_permanent_id,
@@ -214,6 +217,13 @@ impl<'a> Target<'a> {
         Ok(version_floor)
     }
 
+    /// Ends the pause of expiry that restored keys with a deadline and at most `version` have caused. Until every record
+    /// is there, an expiring hold could return its units to a counter that is still absent.
+    pub async fn resume_expiry(&self, version: u64) -> Result<()> {
+        let operation = Operation::Restore(Box::new(RestoredRecord::ResumeExpiry(version)));
+        apply_to_every_range(self.admin, &self.client, &operation, "the end of the restore").await
+    }
+
     async fn adopt_ids(&self, step: RemovalStep, description: &str) -> Result<()> {
         let operation = Operation::Removal(Box::new(step));
         apply_to_every_range(self.admin, &self.client, &operation, description).await
@@ -262,12 +272,23 @@ impl<'a> Target<'a> {
     }
 }
 
+/// Makes the reader ask again for a copy whose items lack the writes in its queues.
+pub(super) fn check_queues_are_empty(stream: &BackupStream) -> Result<()> {
+    if stream.has_queues {
+        let message =
+            format!("range {} has unsettled transactions of another client", stream.epoch.range);
+        return Err(Error::Client(Refusal::new(RefusalReason::Unavailable, message).into()));
+    }
+    Ok(())
+}
+
 /// Reads every range, and fails at the first present key.
 async fn read_contents(
     admin: &AdminClient,
     progress: &dyn ProgressReporter,
 ) -> Result<TargetContents> {
     let parts = read_range_copies(admin, progress, async |mut stream, _| {
+        check_queues_are_empty(&stream)?;
         // No command reaches a range that ends at the lowest key.
         let is_empty = stream.epoch.interval.end == Some(LOWEST_KEY);
         let mut part = TargetContents {
@@ -277,12 +298,12 @@ async fn read_contents(
         };
         while let Some(items) = stream.receive_items().await? {
             for BackupItem { key, record } in items {
-                match record {
-                    RestoredRecord::Key { value: Some(_), .. } => {
+                match (record.find_key_state(), record) {
+                    (Some(ReadResult { value: Some(_), .. }), _) => {
                         let key = String::from_utf8_lossy(&key);
                         return Err(create_target_error(format!("key {key:?} exists")));
                     }
-                    RestoredRecord::Request { request_id, result, .. } => {
+                    (_, RestoredRecord::Request { request_id, result, .. }) => {
                         let request_id = normalize_request_id(&request_id);
                         if result.status != WriteStatus::IdExpired {
                             part.unexpired_requests.push((
@@ -293,7 +314,7 @@ async fn read_contents(
                         }
                         part.requests.insert((key, request_id));
                     }
-                    RestoredRecord::Key { value: None, version } => {
+                    (Some(ReadResult { version, .. }), _) => {
                         part.max_version = part.max_version.max(version);
                         part.deleted_keys.push(key);
                     }

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::manifest::Manifest;
 use super::range_copies::read_range_copies;
 use super::restore::{renumber_item, visit_items};
-use super::target::Target;
+use super::target::{Target, check_queues_are_empty};
 use crate::{Error, ProgressReporter, Result};
 
 fn compute_hash(item: &BackupItem) -> u64 {
@@ -38,14 +38,16 @@ pub(super) async fn verify_restore(
         Ok(())
     })?;
     let key_counts = read_range_copies(admin, progress, async |mut stream, keys| {
+        check_queues_are_empty(&stream)?;
         let mut key_count = 0;
         while let Some(items) = stream.receive_items().await? {
             for item in items.iter().filter(|item| keys.contains(&item.key)) {
+                let has_value = item.record.find_key_state().map(|state| state.value.is_some());
                 match item.record {
-                    RestoredRecord::Key { value: None, .. } => continue,
+                    _ if has_value == Some(false) => continue,
                     // Their blocks depend on the order of the restore, and no client writes them.
                     RestoredRecord::Fingerprints(_) => continue,
-                    RestoredRecord::Key { .. } => key_count += 1,
+                    _ if has_value == Some(true) => key_count += 1,
                     _ if target.has_request_record(item) => continue,
                     _ => {}
                 }

@@ -29,6 +29,7 @@ struct Header {
     key_index: usize,
     value_index: usize,
     encoding_index: Option<usize>,
+    lifetime_index: Option<usize>,
     /// Whether spaces surround the column names. Only then are the fields trimmed too.
     is_padded: bool,
     names: ByteRecord,
@@ -157,6 +158,13 @@ impl<R: BufRead> CsvReader<R> {
                 "the file ends inside the row; if the row is complete, add a line end".to_owned()
             );
         }
+        if header
+            .lifetime_index
+            .and_then(|index| row.get(index))
+            .is_some_and(|field| !is_blank(field))
+        {
+            return Err(super::lifetime::create_import_error());
+        }
         let encoding_name = header.encoding_index.and_then(|index| row.get(index));
         let encoding: FieldEncoding = decode_utf8(encoding_name.unwrap_or_default())?.parse()?;
         let decode_column = |index: usize| {
@@ -242,6 +250,7 @@ fn parse_header(row: &ByteRecord, delimiter: u8, row_count: usize) -> Option<Hea
         key_index,
         value_index,
         encoding_index: find_column("encoding"),
+        lifetime_index: find_column(super::lifetime::FIELD_NAME),
         is_padded: [key_index, value_index].iter().any(|&i| names[i].trim() != names[i]),
         names: row.clone(),
     })

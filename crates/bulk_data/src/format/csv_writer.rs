@@ -7,8 +7,7 @@ use std::io::{self, Write};
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 
 use super::csv_reader::is_column_name;
-
-pub(super) const HEADER: &[u8] = b"key,value,encoding\n";
+use super::lifetime::FIELD_NAME;
 
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 
@@ -18,12 +17,20 @@ const CELL_SEPARATORS: [char; 4] = [';', ',', '\t', '\n'];
 const ESCAPED_BYTES: &AsciiSet =
     &CONTROLS.add(b'%').add(b' ').add(b'=').add(b'+').add(b'-').add(b'@');
 
+pub(super) fn format_header(has_lifetimes: bool) -> Vec<u8> {
+    let names = ["key", "value", "encoding", FIELD_NAME];
+    (names[..3 + usize::from(has_lifetimes)].join(",") + "\n").into()
+}
+
 pub(super) fn write_records<'a>(
-    records: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    records: impl Iterator<Item = (&'a [u8], &'a [u8], Option<String>)>,
+    has_lifetimes: bool,
     output: impl Write,
 ) -> io::Result<()> {
     let mut writer = csv::Writer::from_writer(output);
-    for (key, value) in records {
+    let column_count = 3 + usize::from(has_lifetimes);
+    for (key, value, lifetime) in records {
+        let lifetime = lifetime.unwrap_or_default();
         let is_counter = str::from_utf8(value).is_ok_and(|text| text.parse::<i64>().is_ok());
         let is_swapped_header = is_column_name(key, "value") && is_column_name(value, "key");
         if is_safe_text(key)
@@ -31,10 +38,10 @@ pub(super) fn write_records<'a>(
             && key.trim_ascii() == key
             && !is_swapped_header
         {
-            writer.write_record([key, value, b""])?;
+            writer.write_record(&[key, value, b"", lifetime.as_bytes()][..column_count])?;
         } else {
             let [key, value] = [key, value].map(|f| percent_encode(f, ESCAPED_BYTES).to_string());
-            writer.write_record([&key, &value, "percent"])?;
+            writer.write_record(&[&key, &value, "percent", &lifetime][..column_count])?;
         }
     }
     writer.flush()

@@ -20,6 +20,7 @@ struct InputLine<'a> {
     value_encoding: Option<&'a str>,
     /// The name of the CSV column. Ignoring it would store the encoded text.
     encoding: Option<&'a RawValue>,
+    epochkv_lifetime: Option<&'a RawValue>,
 }
 
 #[derive(Serialize)]
@@ -30,6 +31,8 @@ struct OutputLine<'a> {
     key_encoding: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value_encoding: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    epochkv_lifetime: Option<String>,
 }
 
 pub(super) fn read_records(
@@ -54,6 +57,9 @@ fn parse_line(line: &[u8]) -> Result<(Bytes, Bytes), String> {
             }
             false => format_json_error(error),
         })?;
+    if line.epochkv_lifetime.is_some_and(|json| json.get() != "\"\"") {
+        return Err(super::lifetime::create_import_error());
+    }
     let name = line.encoding.and_then(|json| serde_json::from_str::<&str>(json.get()).ok());
     if name
         .and_then(|name| name.parse().ok())
@@ -86,14 +92,14 @@ fn format_json_error(error: serde_json::Error) -> String {
 }
 
 pub(super) fn write_records<'a>(
-    records: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+    records: impl Iterator<Item = (&'a [u8], &'a [u8], Option<String>)>,
     output: impl Write,
 ) -> io::Result<()> {
     let mut output = io::BufWriter::new(output);
-    for (key, value) in records {
+    for (key, value, epochkv_lifetime) in records {
         let (key, key_encoding) = encode_json_field(key);
         let (value, value_encoding) = encode_json_field(value);
-        let line = OutputLine { key, value, key_encoding, value_encoding };
+        let line = OutputLine { key, value, key_encoding, value_encoding, epochkv_lifetime };
         serde_json::to_writer(&mut output, &line)?;
         output.write_all(b"\n")?;
     }

@@ -5,6 +5,7 @@ mod csv_reader;
 mod csv_writer;
 mod field;
 mod json_lines;
+mod lifetime;
 
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
@@ -14,7 +15,7 @@ use std::sync::mpsc::{self, Sender};
 use bytes::Bytes;
 pub use encoding_rs::Encoding as Charset;
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use epochkv_kv::{MAX_KEY_SIZE, MAX_VALUE_SIZE};
+use epochkv_kv::{Lifetime, MAX_KEY_SIZE, MAX_VALUE_SIZE};
 
 pub use self::field::{FieldEncoding, encode_json_field};
 
@@ -133,10 +134,15 @@ impl Format {
     }
 
     /// Returns the bytes that precede the first record.
-    pub fn get_header(self) -> &'static [u8] {
+    pub fn get_header(self) -> Vec<u8> {
+        self.format_header(false)
+    }
+
+    /// Like [`Self::get_header`]. With `has_lifetimes`, CSV has a further column.
+    pub(crate) fn format_header(self, has_lifetimes: bool) -> Vec<u8> {
         match self {
-            Self::Csv => csv_writer::HEADER,
-            Self::JsonLines => b"",
+            Self::Csv => csv_writer::format_header(has_lifetimes),
+            Self::JsonLines => Vec::new(),
         }
     }
 
@@ -146,9 +152,25 @@ impl Format {
         records: impl Iterator<Item = (&'a [u8], &'a [u8])>,
         output: impl io::Write,
     ) -> io::Result<()> {
+        self.write_rows(
+            records.map(|(key, value)| (key, value, Lifetime::Unlimited)),
+            false,
+            output,
+        )
+    }
+
+    /// Like [`Self::write_records`], after the header for `has_lifetimes`.
+    pub(crate) fn write_rows<'a>(
+        self,
+        rows: impl Iterator<Item = (&'a [u8], &'a [u8], Lifetime)>,
+        has_lifetimes: bool,
+        output: impl io::Write,
+    ) -> io::Result<()> {
+        let rows =
+            rows.map(|(key, value, lifetime)| (key, value, lifetime::format_lifetime(lifetime)));
         match self {
-            Self::Csv => csv_writer::write_records(records, output),
-            Self::JsonLines => json_lines::write_records(records, output),
+            Self::Csv => csv_writer::write_records(rows, has_lifetimes, output),
+            Self::JsonLines => json_lines::write_records(rows, output),
         }
     }
 }

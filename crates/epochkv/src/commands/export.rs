@@ -27,7 +27,7 @@ pub struct ExportArguments {
     /// csv or jsonl [default: from the file's extension, else jsonl with --json, else csv]
     #[arg(long)]
     format: Option<Format>,
-    /// Scan instead of taking a snapshot: needs only one reachable node, but can split transactions
+    /// Scan instead of taking a snapshot: needs only one reachable node, but can split transactions, and shows no deadlines
     #[arg(long)]
     no_snapshot: bool,
     #[command(flatten)]

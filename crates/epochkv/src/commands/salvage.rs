@@ -95,6 +95,12 @@ fn format_report(report: &SalvageReport) -> Vec<String> {
         }
     }
     lines.extend(format_interval_lines("missing", &report.missing_keys));
+    lines.extend(report.dependent_keys.iter().map(|key| {
+        format!(
+            "dependent: key \"{}\" may hold a part of a transaction without the rest",
+            escape_bytes(key)
+        )
+    }));
     lines.push(get_notice(report).into());
     lines
 }
@@ -120,6 +126,12 @@ fn create_json(report: &SalvageReport) -> Result<Value> {
     let mut json = to_value(report.backup)?;
     json["intervals"] = report.intervals.iter().map(describe_interval).collect();
     json["missing_keys"] = create_intervals_json(&report.missing_keys);
+    let describe_key = |key: &bytes::Bytes| {
+        let mut object = json!({});
+        insert_bytes(&mut object, "key", Some(key));
+        object
+    };
+    json["dependent_keys"] = report.dependent_keys.iter().map(describe_key).collect();
     json["damages"] = report.damages.iter().map(describe_damage).collect();
     json["is_complete"] = report.is_complete().into();
     json["notice"] = get_notice(report).into();

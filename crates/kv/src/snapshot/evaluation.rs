@@ -80,7 +80,9 @@ impl JointEvaluator {
         let find_vote = |part: &QueuedPart| {
             let evaluator = &self.cursors[part.queue_index].evaluator;
             (!self.is_blocked(part)).then(|| {
-                evaluator.evaluate_entry(self.get_entry(part), &|_| AttemptKnowledge::Undecided).vote
+                evaluator
+                    .evaluate_entry(self.get_entry(part), &|_| AttemptKnowledge::Undecided)
+                    .vote
             })?
         };
         parts.iter().find_map(|part| self.find_logged_outcome(part)).or_else(|| {
@@ -103,7 +105,13 @@ impl JointEvaluator {
                 let evaluation =
                     evaluator.evaluate_entry(entry, &|_| AttemptKnowledge::Decided(outcome));
                 evaluator.pass_entry(&evaluation);
-                self.effects.store_evaluation(key, entry, &evaluation, 0, &mut crate::DiscardingSink);
+                self.effects.store_evaluation(
+                    key,
+                    entry,
+                    &evaluation,
+                    0,
+                    &mut crate::DiscardingSink,
+                );
                 *passed_count += 1;
             }
         }

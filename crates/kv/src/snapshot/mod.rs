@@ -108,8 +108,13 @@ impl SnapshotResolver {
         check_drained_counts(&summaries, &copies)?;
         let round = Round {
             resolver: self,
-            outcomes: attempts.filter_map(|(&attempt, &outcome)| Some((attempt, outcome?))).collect(),
-            drained_timestamp: copies.iter().filter_map(|(_, copy)| copy.progress.drained_timestamp).max(),
+            outcomes: attempts
+                .filter_map(|(&attempt, &outcome)| Some((attempt, outcome?)))
+                .collect(),
+            drained_timestamp: copies
+                .iter()
+                .filter_map(|(_, copy)| copy.progress.drained_timestamp)
+                .max(),
         };
         let (mut evaluator, parts) =
             JointEvaluator::new(copies.into_iter().flat_map(|(_, copy)| copy.queues));

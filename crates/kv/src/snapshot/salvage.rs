@@ -37,7 +37,8 @@ impl SalvagedQueues {
             let logged_outcome = (self.retained.get(&parts[0].attempt))
                 .map(|(_, retained)| retained.outcome)
                 .or_else(|| parts.iter().find_map(|part| evaluator.find_logged_outcome(part)));
-            let outcome = logged_outcome.or_else(|| evaluator.find_outcome(parts, !keys.is_empty()));
+            let outcome =
+                logged_outcome.or_else(|| evaluator.find_outcome(parts, !keys.is_empty()));
             keys.extend(parts.iter().map(|part| evaluator.get_key(part).clone()));
             let is_dependent = logged_outcome != Some(AttemptOutcome::Void)
                 && keys.iter().any(|key| {

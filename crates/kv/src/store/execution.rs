@@ -87,7 +87,8 @@ impl Store {
             | OperationView::RestoreRequest { .. }
                 if self.find_queue_end(command.key).is_some() =>
             {
-                describe_state(WriteStatus::ConditionFailed, self.keys.get_state(position))
+                // `ConditionFailed` would say that the record is there.
+                describe_state(WriteStatus::Cancelled, self.keys.get_state(position))
             }
             &OperationView::RestoreKey { value, version } => {
                 let record = KeyRecord::new(horizon_s, version, value);

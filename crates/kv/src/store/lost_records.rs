@@ -109,6 +109,10 @@ impl Store {
     pub fn set_lost_records(&mut self, mut lost: LostRecords) {
         // The fingerprints follow the request records, and only a removal leaves any.
         lost.may_lack_fingerprints = lost.has_open_gap() && !self.get_removed_ids().is_empty();
+        // The queues follow the fingerprints, and a part of a queue would give wrong results.
+        if lost.has_open_gap() {
+            self.queues = Default::default();
+        }
         let is_whole = lost.gaps.is_empty() && lost.has_store_fields && !lost.may_lack_keys;
         self.lost_records = (!is_whole).then(|| lost.into());
     }
@@ -123,6 +127,12 @@ impl Store {
         self.find_lost_records().is_some_and(|lost| !lost.gaps.is_empty() || !lost.has_store_fields)
     }
 
+    /// Returns whether the queue of `key` may lack entries, or have one that the replay has skipped.
+    pub(super) fn has_uncertain_queue(&self, key: &[u8]) -> bool {
+        self.find_lost_records()
+            .is_some_and(|lost| lost.has_open_gap() || lost.stopped_keys.contains(key))
+    }
+
     /// Returns whether a replay must answer a command as expired, whose `id` has no record on `key`. If it `is_write`,
     /// that stops the key.
     #[inline]
@@ -134,9 +144,11 @@ impl Store {
     ) -> bool {
         let Some(lost) = &mut self.lost_records else { return false };
         let state = self.keys.get_state(self.keys.get_map().find_position(key));
-        let has_unknown_version =
-            state.value.is_none() && Some(state.stamp_s) <= lost.purged_before_s;
-        let is_uncertain = has_unknown_version || lost.may_be_used(id, key);
+        // An admission or a fence renews the stamp of a tombstone, and may have copied an outdated version floor.
+        let stamp_s = if state.timestamp.is_some() { 0 } else { state.stamp_s };
+        let has_unknown_version = state.value.is_none() && Some(stamp_s) <= lost.purged_before_s;
+        let may_lack_queue = state.timestamp.is_some() && lost.has_open_gap();
+        let is_uncertain = has_unknown_version || may_lack_queue || lost.may_be_used(id, key);
         if is_uncertain && is_write {
             lost.stopped_keys.insert(key.to_vec());
         }

@@ -57,9 +57,11 @@ impl Store {
         let drained_count = self.progress.drained_count;
         let mut summary = QueueSummary { drained_count, ..Default::default() };
         for key in self.list_unsettled_keys().iter().filter(|key| keys.contains(key)) {
-            let queued = self.queues.list_values(key).into_iter().filter_map(|(_, entry)| {
-                Some((entry.find_voting_attempt()?, entry.outcome))
-            });
+            let queued = self
+                .queues
+                .list_values(key)
+                .into_iter()
+                .filter_map(|(_, entry)| Some((entry.find_voting_attempt()?, entry.outcome)));
             let retained = self.list_retained_outcomes(key).into_iter();
             let retained = retained.map(|(attempt, retained)| (attempt, Some(retained.outcome)));
             for (attempt, outcome) in queued.chain(retained) {
@@ -81,7 +83,11 @@ impl Store {
     }
 
     /// Replaces the queues by what `effects` has for `keys`. The result is only fit for a backup.
-    pub fn apply_queue_effects(&mut self, QueueEffects(effects): &QueueEffects, keys: &KeyInterval) {
+    pub fn apply_queue_effects(
+        &mut self,
+        QueueEffects(effects): &QueueEffects,
+        keys: &KeyInterval,
+    ) {
         (self.queues, self.retained) = Default::default();
         for key in effects.keys.get_map().iter_entries().map(|entry| entry.copy_key()) {
             if keys.contains(&key) {

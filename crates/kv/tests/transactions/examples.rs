@@ -166,7 +166,7 @@ fn key_with_a_queue_refuses_a_restore_and_reports_no_queued_id_as_expired() {
     let record = RestoredRecord::Key { value: Some("9".into()), version: 7 };
     assert_eq!(
         apply_operation(&mut store, "restore", Operation::Restore(record.into())).status,
-        WriteStatus::ConditionFailed
+        WriteStatus::Cancelled
     );
     let command = Command {
         key: "a".into(),

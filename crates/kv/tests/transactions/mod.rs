@@ -4,6 +4,7 @@ mod examples;
 mod replica;
 mod serial;
 mod simulation;
+mod snapshots;
 
 use epochkv_kv::*;
 use epochkv_types::{BootId, NodeId, Timestamp};

@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 
 use super::replica::{KeyLog, LogEntry, Replica};
 use super::serial::check_serial_execution;
+use super::snapshots::Snapshots;
 use super::{LogItem, create_add, create_attempt, create_put};
 
 const KEYS: [&str; 4] = ["a", "b", "c", "record"];
@@ -408,10 +409,13 @@ fn run_seed(seed: u64, coverage: Coverage) -> Coverage {
         };
         simulation.handle_message(Message::Propose(key.into(), LogItem::Command(command)));
     }
+    let mut snapshots = Snapshots::new(seed);
     while simulation.step_count < FAULTY_STEP_COUNT || !simulation.is_idle() {
         assert!(simulation.step_count < MAX_STEP_COUNT, "a queue or a retained outcome remains");
         simulation.run_step();
+        snapshots.run_step(&mut simulation.logs, &mut simulation.coverage);
     }
+    snapshots.check_snapshots(&simulation.logs);
     *simulation.coverage.entry("early vote".into()).or_default() +=
         simulation.logs.values().map(|log| log.early_vote_count).sum::<u64>();
     check_serial_execution(&simulation.logs, &mut simulation.coverage);
@@ -432,6 +436,9 @@ fn all_votes_results_and_states_match_a_serial_execution() {
         "early vote",
         "delta",
         "snapshot",
+        "snapshot with queues",
+        "round with a drain",
+        "undecided round",
         "rejected part",
         "status Missing",
         "status Void",
