@@ -7,15 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use epochkv_consensus::{Epoch, KeyInterval, RangeId};
+use epochkv_consensus::{Epoch, KeyInterval, KeySet, RangeId};
 use epochkv_kv::{
-    BackupItem, Command, Operation, RestoredRecord, Store, WriteResult, WriteStatus,
-    get_request_expiry_s,
+    BackupItem, Command, Operation, RestoredRecord, Store, Transaction, TransactionStatus,
+    WriteResult, WriteStatus, get_request_expiry_s,
 };
 use epochkv_node::{CopyRequest, RangeCopy, Request, Response, Settings};
 
 use crate::faults::REMOVAL_KEY;
 use crate::simulation::Simulation;
+use crate::snapshots::SnapshotReader;
+use crate::transactions::is_removable;
 use crate::{Failure, FailureKind, Scenario};
 
 /// The share of the runs that restore their last backup. A restore is a second, short run.
@@ -30,6 +32,10 @@ const MAX_COPY_COUNT: usize = 8;
 pub(crate) struct Backups {
     /// By request ID, the write, its result and the time of its first acknowledgement.
     results: BTreeMap<Bytes, (Command, WriteResult, u64)>,
+    /// By permanent request ID, the keys of each transaction that was sent with it.
+    transaction_keys: BTreeMap<Bytes, BTreeSet<BTreeSet<Bytes>>>,
+    /// By key and permanent request ID, the status of a transaction and the time of its first acknowledgement.
+    part_statuses: BTreeMap<(Bytes, Bytes), (TransactionStatus, u64)>,
     /// By request ID, the time of the first attempt.
     invocations_us: BTreeMap<Bytes, u64>,
     has_started: bool,
@@ -37,11 +43,23 @@ pub(crate) struct Backups {
     call_ids: Vec<u64>,
     missing_keys: BTreeSet<Bytes>,
     items: Vec<BackupItem>,
-    finished: Option<Vec<BackupItem>>,
+    pub snapshot: Option<SnapshotReader>,
+    pub finished: Option<Vec<BackupItem>>,
+}
+
+/// Returns the transaction of `request`, if each of its keys keeps a record of it until the end of the run.
+fn find_lasting_transaction(request: &Request) -> Option<&Transaction> {
+    let Request::Transaction(transaction) = request else { return None };
+    let is_permanent = get_request_expiry_s(&transaction.request_id).is_none();
+    (is_permanent && !transaction.is_read_only() && !is_removable(request)).then_some(transaction)
 }
 
 impl Backups {
     pub fn record_request(&mut self, request: &Request, invoked_us: u64) {
+        if let Some(transaction) = find_lasting_transaction(request) {
+            let keys = transaction.operations.iter().map(|item| item.key.clone()).collect();
+            self.transaction_keys.entry(transaction.request_id.clone()).or_default().insert(keys);
+        }
         let request_ids = match request {
             Request::Write(command) => vec![&command.request_id],
             Request::Batch(batch) => batch.steps.iter().map(|step| &step.request_id).collect(),
@@ -73,12 +91,29 @@ impl Backups {
     ) -> Result<(), String> {
         match (request, response) {
             (Request::Write(Command { operation: Operation::Restore(_), .. }), _) => Ok(()),
-            (Request::Write(command), _) if command.key == REMOVAL_KEY => Ok(()),
+            (Request::Write(command), _) if command.key == REMOVAL_KEY || is_removable(request) => {
+                Ok(())
+            }
             (Request::Write(command), Response::Write(result))
-                if result.status != WriteStatus::IdExpired =>
+                if !matches!(result.status, WriteStatus::IdExpired | WriteStatus::IdMismatch) =>
             {
                 let entry = self.results.entry(command.request_id.clone());
                 entry.or_insert_with(|| (command.clone(), result.clone(), now_us));
+                Ok(())
+            }
+            (_, Response::Transaction(result))
+                if matches!(
+                    result.status,
+                    TransactionStatus::Applied | TransactionStatus::Aborted
+                ) =>
+            {
+                let Some(transaction) = find_lasting_transaction(request) else { return Ok(()) };
+                for item in &transaction.operations {
+                    let entry = self
+                        .part_statuses
+                        .entry((item.key.clone(), transaction.request_id.clone()));
+                    entry.or_insert((result.status, now_us));
+                }
                 Ok(())
             }
             (Request::Copy(request), Response::Copy(copy)) => {
@@ -86,7 +121,11 @@ impl Backups {
                     self.find_last_invocation_us(&copy.store).filter(|_| request.is_point);
                 let invoked_us = invoked_us.max(last_us.unwrap_or(0));
                 let Epoch { range, interval, .. } = &copy.epoch;
-                self.check_request_records(*range, interval, &copy.store, invoked_us)
+                // Only a snapshot has the records of queued commands.
+                let queued_keys =
+                    copy.store.iter_queued_keys().map(|key| KeyInterval::from_key(&key));
+                let keys = KeySet::from(interval).compute_difference(&queued_keys.collect());
+                self.check_request_records(*range, &keys, &copy.store, invoked_us)
             }
             _ => Ok(()),
         }
@@ -96,24 +135,62 @@ impl Backups {
     pub fn check_request_records(
         &self,
         range: RangeId,
-        keys: &KeyInterval,
+        keys: &KeySet,
         store: &Store,
         invoked_us: u64,
     ) -> Result<(), String> {
         let mut records = BTreeMap::new();
         for item in store.iter_backup_items() {
             if let RestoredRecord::Request { request_id, result, .. } = item.record {
-                records.insert(request_id, result);
+                records.insert((item.key, request_id), result);
+            }
+        }
+        for (part, &(status, acknowledged_us)) in &self.part_statuses {
+            let stored =
+                records.get(part).map(|result| TransactionStatus::from_part_status(result.status));
+            if acknowledged_us < invoked_us && keys.contains(&part.0) && stored != Some(status) {
+                return Err(format!(
+                    "the copy of range {range} has {stored:?} for the part {part:?}, which had {status:?} at {acknowledged_us} us"
+                ));
             }
         }
         for (request_id, (command, result, acknowledged_us)) in &self.results {
-            let record = records.get(request_id);
+            let record = records.get(&(command.key.clone(), request_id.clone()));
             let has_expired = get_request_expiry_s(request_id).is_some()
                 && record.is_none_or(|record| record.status == WriteStatus::IdExpired);
             let is_expected = *acknowledged_us < invoked_us && keys.contains(&command.key);
             if is_expected && !has_expired && record != Some(result) {
                 return Err(format!(
                     "the copy of range {range} has {record:?} for {command:?}, which had {result:?} at {acknowledged_us} us"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that `items`, the records of `keys`, have each applied transaction on all of its keys or on none.
+    pub fn check_whole_transactions(
+        &self,
+        items: &[BackupItem],
+        keys: &KeySet,
+    ) -> Result<(), String> {
+        let mut applied_keys = BTreeMap::<_, BTreeSet<Bytes>>::new();
+        for BackupItem { key, record } in items {
+            if let RestoredRecord::Request { request_id, fingerprint, result } = record
+                && result.is_part_result()
+                && result.status == WriteStatus::Applied
+            {
+                applied_keys.entry((request_id, fingerprint)).or_default().insert(key.clone());
+            }
+        }
+        for ((request_id, _), actual) in applied_keys {
+            let is_whole =
+                |sent: &BTreeSet<Bytes>| sent.iter().filter(|key| keys.contains(key)).eq(&actual);
+            if let Some(key_sets) = self.transaction_keys.get(request_id)
+                && !key_sets.iter().any(is_whole)
+            {
+                return Err(format!(
+                    "transaction {request_id:?} is applied on {actual:?} of {key_sets:?}"
                 ));
             }
         }
@@ -159,7 +236,7 @@ impl Simulation {
     }
 
     /// Returns the machine and the range of any replica that holds `key`, in any state.
-    fn choose_replica(&mut self, key: &[u8]) -> Option<(usize, RangeId)> {
+    pub(crate) fn choose_replica(&mut self, key: &[u8]) -> Option<(usize, RangeId)> {
         let mut replicas = Vec::new();
         for index in self.list_machines(|machine| machine.process.is_some()) {
             let epochs = self.machines[index].statuses.iter().map(|status| &status.epoch);

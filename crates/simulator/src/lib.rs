@@ -42,6 +42,7 @@ mod salvage;
 mod scenario;
 mod script;
 mod simulation;
+mod snapshots;
 mod transactions;
 mod upgrade;
 mod votes;

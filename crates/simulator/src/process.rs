@@ -30,6 +30,8 @@ pub(crate) enum Input {
     JobResult(Box<JobResult>),
     Initialize(Box<Genesis>),
     DeclareLost(NodeId),
+    /// The arguments of `Node::set_drain_pause`.
+    DrainPause(u64, bool),
     DiskFull(bool),
     FreeDiskSpace(u64),
     BeginHandover,
@@ -99,6 +101,7 @@ impl Process {
             }
             Input::Initialize(genesis) => self.node.initialize(&genesis)?,
             Input::DeclareLost(node) => self.node.declare_lost(node),
+            Input::DrainPause(id, is_paused) => _ = self.node.set_drain_pause(id, is_paused),
             Input::DiskFull(is_full) => self.node.set_disk_full(is_full),
             Input::FreeDiskSpace(free_bytes) => self.node.record_free_disk_space(free_bytes),
             Input::BeginHandover => self.node.begin_handover(),

@@ -7,8 +7,8 @@
 
 use std::collections::BTreeSet;
 
-use epochkv_consensus::{KeyInterval, RangeId};
-use epochkv_kv::{BackupItem, RestoredRecord, Store, WriteStatus};
+use epochkv_consensus::{KeyInterval, KeySet, RangeId};
+use epochkv_kv::{BackupItem, RestoredRecord, SalvagedQueues, Store, WriteStatus};
 use epochkv_node::{SalvagedRange, salvage_directories};
 use epochkv_storage::{MemoryFileSystem, ReadFault};
 
@@ -35,6 +35,8 @@ fn check_single_history(
         if let RestoredRecord::Request { request_id, result, .. } = &record
             && !batches.is_read_step(request_id)
             && result.status == WriteStatus::Applied
+            // A part can be applied without a change.
+            && !result.is_part_result()
             && (result.version > store.get(&key).version
                 || !versions.insert((key.clone(), result.version)))
         {
@@ -125,6 +127,7 @@ impl Simulation {
         is_whole: bool,
         is_exempt: impl Fn(RangeId) -> bool,
     ) -> Result<(), String> {
+        let (mut queues, mut complete_keys) = (SalvagedQueues::default(), KeySet::default());
         let mut intervals = Vec::new();
         for SalvagedRange { description, store, .. } in ranges {
             match &description.defect {
@@ -133,12 +136,29 @@ impl Simulation {
                     check_single_history(&self.clients.batches, &description.intervals[0], store)?
                 }
                 None if is_exempt(description.range) => {}
-                None => description.intervals.iter().try_for_each(|keys| {
-                    self.backups.check_request_records(description.range, keys, store, u64::MAX)
-                })?,
+                None => {
+                    complete_keys = complete_keys
+                        .compute_union(&description.intervals.iter().cloned().collect())
+                }
             }
+            description.intervals.iter().for_each(|keys| queues.add_store(store, keys));
             intervals.extend(&description.intervals);
         }
+        let incomplete_keys =
+            KeySet::from(&KeyInterval::default()).compute_difference(&complete_keys);
+        let (effects, dependent_keys) = queues.resolve_queues(&incomplete_keys);
+        let dependent_keys = dependent_keys.iter().map(|key| KeyInterval::from_key(key)).collect();
+        let (exact_keys, mut items) =
+            (complete_keys.compute_difference(&dependent_keys), Vec::new());
+        for SalvagedRange { description, store, .. } in ranges {
+            let keys =
+                exact_keys.compute_intersection(&description.intervals.iter().cloned().collect());
+            let mut store = store.clone();
+            description.intervals.iter().for_each(|keys| store.apply_queue_effects(&effects, keys));
+            self.backups.check_request_records(description.range, &keys, &store, u64::MAX)?;
+            items.extend(store.iter_backup_items().filter(|item| keys.contains(&item.key)));
+        }
+        self.backups.check_whole_transactions(&items, &exact_keys)?;
         let mut keys = self.clients.workload.keys.iter();
         match keys.find(|key| !intervals.iter().any(|interval| interval.contains(key))) {
             Some(key) if is_whole => Err(format!("no range has {key:?}")),

@@ -25,6 +25,11 @@ impl KeyInterval {
         Self { start: Bytes::copy_from_slice(prefix), end }
     }
 
+    /// Returns the interval that has only `key`.
+    pub fn from_key(key: &[u8]) -> Self {
+        Self { start: Bytes::copy_from_slice(key), end: Some([key, b"\0"].concat().into()) }
+    }
+
     /// Returns whether `key` is in the interval.
     pub fn contains(&self, key: &[u8]) -> bool {
         *self.start <= *key && self.ends_after(key)

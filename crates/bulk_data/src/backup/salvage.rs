@@ -162,10 +162,7 @@ pub fn salvage_backup(
     let mut entries = entries.collect::<Result<Vec<_>>>()?;
     // Missing keys have no entry of their own, and a restore adopts the IDs of all entries in every range.
     missing_keys.iter().for_each(|keys| add_lost_requests(&mut entries[0], keys));
-    let dependent_intervals = dependent_keys.iter().map(|key| KeyInterval {
-        start: key.clone(),
-        end: Some([key, &b"\0"[..]].concat().into()),
-    });
+    let dependent_intervals = dependent_keys.iter().map(|key| KeyInterval::from_key(key));
     let incomplete_keys = incomplete_keys.compute_union(&dependent_intervals.collect());
     let manifest = create_manifest(cluster_id, entries, &intervals, &incomplete_keys);
     manifest.save(output_directory)?;

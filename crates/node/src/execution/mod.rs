@@ -168,11 +168,6 @@ fn compute_response(
 ) -> Option<Response> {
     let contents = &range.data.durable.state.contents;
     let response = match (requests.find_request(request_number), contents) {
-        (Some(Request::Copy(_)), Contents::Keys(store))
-            if store.iter_queued_keys().next().is_some() =>
-        {
-            Response::Refused(Refusal::Unavailable)
-        }
         (Some(Request::Get(key)), Contents::Keys(store)) => Response::Get(store.get(key)),
         (Some(Request::Scan(_)), _) if !requests.has_response_room(request_number, context) => {
             Response::Refused(Refusal::Overloaded)

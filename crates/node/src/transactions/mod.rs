@@ -85,7 +85,7 @@ impl Transactions {
 
     /// Runs at each tick, ahead of the polls.
     pub fn handle_tick(&mut self, parts: &mut NodeParts) {
-        self.views.handle_tick(true, parts);
+        self.views.handle_tick(!self.drain_pause.is_active(parts.context.get_time_us()), parts);
     }
 
     /// Runs at each flush, after its executions. It handles this node's messages to itself, and sends the others.
