@@ -87,6 +87,13 @@ async fn admin_calls_need_their_role() {
         assert_access(node.get_directory().await, role, Role::Read);
         assert!(node.get_process_usage().await.unwrap().cpu_time_us > 0);
         assert_access(node.open_backup(range).await, role, Role::Admin);
+        for (omits_requests, required_role) in [(true, Role::Read), (false, Role::Admin)] {
+            let records = Some(epochkv_kv::RecordSelection { since_s: None, omits_requests });
+            let query = epochkv_kv::SnapshotQuery { keys: Default::default(), records };
+            let query = epochkv_client::CopyQuery::Snapshot(query);
+            assert_access(node.open_copy(range, &query).await, role, required_role);
+        }
+        assert_access(node.set_drain_pause(1, false).await, role, Role::Read);
         assert_access(node.get_fault_rules().await, role, Role::Admin);
         assert_access(node.set_fault_rules(Default::default()).await, role, Role::Admin);
         assert_access(admin.configure(&OperatorCommand::Verify).await, role, Role::Admin);

@@ -2,6 +2,7 @@
 
 mod examples;
 mod replica;
+mod salvages;
 mod serial;
 mod simulation;
 mod snapshots;

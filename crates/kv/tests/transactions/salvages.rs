@@ -1,0 +1,124 @@
+//! The queues of a salvage: their evaluation, their merge, and their loss.
+
+use bytes::Bytes;
+use epochkv_kv::*;
+use epochkv_types::KeyInterval;
+
+use super::{LogItem, create_add, create_attempt};
+
+fn apply_item(store: &mut Store, key: &[u8], item: LogItem) {
+    let time = CommandTime::with_first_use(1000, 1000);
+    store.apply_command(&item.encode_payload(key), time, &mut DiscardingSink).unwrap();
+}
+
+/// Executes the parts on `admitted_keys` of a transaction that adds 1 to each of `keys`. Each key is one letter.
+fn admit_parts(store: &mut Store, stamp: u64, keys: &str, admitted_keys: &str) {
+    let create_operation = |key| TransactionOperation {
+        key: vec![key].into(),
+        operation: create_add(1),
+        is_required: true,
+    };
+    let (request_id, operations) =
+        (stamp.to_string().into(), keys.bytes().map(create_operation).collect());
+    let transaction = Transaction { request_id, operations, returns_values: false };
+    for part in transaction.create_parts(create_attempt(stamp, 0)) {
+        if admitted_keys.as_bytes().contains(&part.key[0]) {
+            apply_item(store, &part.key.clone(), LogItem::Part(part));
+        }
+    }
+}
+
+fn settle_part(store: &mut Store, key: &str, stamp: u64, outcome: AttemptOutcome, drains: bool) {
+    let outcomes = vec![(create_attempt(stamp, 0), outcome)];
+    apply_item(
+        store,
+        key.as_bytes(),
+        LogItem::Settle(Settle { outcomes, drains, ..Default::default() }),
+    );
+}
+
+fn add_plainly(store: &mut Store, key: &'static str) {
+    let command = Command { key: key.into(), request_id: "plain".into(), operation: create_add(5) };
+    apply_item(store, key.as_bytes(), LogItem::Command(command));
+}
+
+/// Returns the counters of `keys` after a salvage in which key `x` is incomplete, and the dependent keys.
+fn salvage_store(mut store: Store, keys: &str) -> (Vec<i64>, Vec<Bytes>) {
+    let (mut queues, all_keys) = (SalvagedQueues::default(), KeyInterval::default());
+    queues.add_store(&store, &all_keys);
+    let (effects, dependent_keys) = queues.resolve_queues(&(&KeyInterval::from_key(b"x")).into());
+    store.apply_queue_effects(&effects, &all_keys);
+    let get_counter =
+        |key| store.get(&[key]).value.map_or(0, |value| parse_counter(&value).unwrap());
+    (keys.bytes().map(get_counter).collect(), dependent_keys.into_iter().collect())
+}
+
+#[test]
+fn salvage_applies_whole_attempts_and_voids_those_with_a_missing_part() {
+    let mut store = Store::new(0);
+    admit_parts(&mut store, 1, "ab", "ab");
+    settle_part(&mut store, "b", 1, AttemptOutcome::Applied, true);
+    admit_parts(&mut store, 2, "ab", "a");
+    admit_parts(&mut store, 3, "ac", "ac");
+    add_plainly(&mut store, "c");
+    assert_eq!(salvage_store(store, "abc"), (vec![2, 1, 6], vec![]));
+}
+
+#[test]
+fn salvage_reports_the_keys_that_depend_on_an_incomplete_range() {
+    let mut store = Store::new(0);
+    admit_parts(&mut store, 1, "af", "af");
+    admit_parts(&mut store, 2, "ax", "a");
+    admit_parts(&mut store, 3, "ab", "ab");
+    admit_parts(&mut store, 4, "cx", "c");
+    settle_part(&mut store, "c", 4, AttemptOutcome::Applied, true);
+    admit_parts(&mut store, 5, "dx", "d");
+    settle_part(&mut store, "d", 5, AttemptOutcome::Void, false);
+    assert_eq!(salvage_store(store, "").1, ["a", "b", "c"]);
+}
+
+#[test]
+fn merge_takes_the_queue_of_the_later_state() {
+    let changes: [fn(&mut Store); 6] = [
+        |store| admit_parts(store, 1, "ab", "a"),
+        |store| settle_part(store, "a", 1, AttemptOutcome::Void, true),
+        |store| admit_parts(store, 2, "ab", "a"),
+        |store| add_plainly(store, "a"),
+        |store| settle_part(store, "a", 2, AttemptOutcome::Applied, false),
+        |store| settle_part(store, "a", 2, AttemptOutcome::Applied, true),
+    ];
+    let mut states = vec![Store::new(0)];
+    for change in changes {
+        let mut later = states.last().unwrap().clone();
+        change(&mut later);
+        for pair in states.iter().flat_map(|earlier| [[earlier, &later], [&later, earlier]]) {
+            let merged =
+                Store::merge_states(pair.map(|store| (store, 1000)), &KeyInterval::default());
+            assert_eq!(merged.copy_queue(b"a"), later.copy_queue(b"a"));
+            assert_eq!(merged.list_retained_outcomes(b"a"), later.list_retained_outcomes(b"a"));
+        }
+        states.push(later);
+    }
+}
+
+/// The write would otherwise precede the lost part, and give a state that the key never had.
+#[test]
+fn replay_stops_a_key_whose_queue_may_be_in_a_lost_chunk() {
+    let mut store = Store::new(0);
+    let last_command = Command {
+        key: "z".into(),
+        request_id: "the last request ID".into(),
+        operation: create_add(1),
+    };
+    apply_item(&mut store, b"z", LogItem::Command(last_command));
+    admit_parts(&mut store, 1, "ab", "a");
+    let (mut damaged, mut lost) = (store.clone(), LostRecords::default());
+    lost.add_sound_chunk(&store, true);
+    lost.add_lost_chunk();
+    damaged.set_lost_records(lost);
+    add_plainly(&mut damaged, "a");
+    add_plainly(&mut damaged, "c");
+    assert_eq!(salvage_store(damaged.clone(), "ac").0, [0, 5]);
+    let merged = Store::merge_states([(&damaged, 1000), (&store, 1000)], &KeyInterval::default());
+    assert_eq!(merged.copy_queue(b"a"), store.copy_queue(b"a"));
+}
