@@ -43,8 +43,8 @@ impl Store {
                 merged.fingerprints.insert_fingerprints(&key, fingerprints, get_stamp_s(block));
             }
             for key in store.retained.iter_keys() {
-                for (number, retained) in store.retained.list_values(&key) {
-                    merged.retained.put_value(&key, number, &retained);
+                for (number, retained) in store.retained.get_values(&key) {
+                    merged.retained.put_value(&key, *number, retained.clone());
                 }
             }
             let expired_ids = store.find_expired_ids(horizon_s).unwrap_or_default();
@@ -79,8 +79,8 @@ impl Store {
                 &key,
                 KeyRecord { timestamp, ..record },
             );
-            for (number, entry) in latest.queues.list_values(&key) {
-                self.queues.put_value(&key, number, &entry);
+            for (number, entry) in latest.queues.get_values(&key) {
+                self.queues.put_value(&key, *number, entry.clone());
             }
         }
     }
@@ -88,7 +88,7 @@ impl Store {
     /// Returns a value that grows along the commands of `key`. Only a part starts a queue, and it raises the timestamp, so
     /// at equal timestamps an empty queue has drained. A state that may have lost entries precedes any other of its version.
     fn rank_key_state(&self, key: &[u8]) -> impl Ord {
-        let (record, entries) = (self.keys.find_state(key), self.queues.list_values(key));
+        let (record, entries) = (self.keys.find_state(key), self.queues.get_values(key));
         let timestamp = record.timestamp.filter(|_| !self.has_uncertain_queue(key));
         let bounds = entries.first().zip(entries.last()).map(|(first, last)| (first.0, last.0));
         let outcome_count = entries.iter().filter(|(_, entry)| entry.outcome.is_some()).count();

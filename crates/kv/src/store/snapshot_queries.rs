@@ -59,11 +59,12 @@ impl Store {
         for key in self.list_unsettled_keys().iter().filter(|key| keys.contains(key)) {
             let queued = self
                 .queues
-                .list_values(key)
-                .into_iter()
+                .get_values(key)
+                .iter()
                 .filter_map(|(_, entry)| Some((entry.find_voting_attempt()?, entry.outcome)));
-            let retained = self.list_retained_outcomes(key).into_iter();
-            let retained = retained.map(|(attempt, retained)| (attempt, Some(retained.outcome)));
+            let retained = self.retained.get_values(key).iter();
+            let retained =
+                retained.map(|(number, retained)| (number.attempt, Some(retained.outcome)));
             for (attempt, outcome) in queued.chain(retained) {
                 let known_outcome = summary.attempts.entry(attempt).or_default();
                 *known_outcome = known_outcome.or(outcome);
