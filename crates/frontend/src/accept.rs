@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use epochkv_platform::Interface;
 use epochkv_platform::descriptor_budget::DescriptorBudget;
+use epochkv_platform::security::Tls;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -66,7 +67,7 @@ impl FrontendContext {
             if !has_slot && !refusals.free_slot(budget.get_max_refusal_count()).await {
                 continue;
             }
-            let handshake = self.start_session(socket, interface);
+            let handshake = start_session(socket, interface, self.tls.as_ref());
             let limit_error = ConnectionLimitError { max_connections };
             let has_admin_slot = interface != Interface::Http
                 && self.authenticator.is_enabled()
@@ -98,25 +99,26 @@ impl FrontendContext {
             tokio::task::yield_now().await;
         }
     }
+}
 
-    fn start_session(
-        &self,
-        socket: TcpStream,
-        interface: Interface,
-    ) -> impl Future<Output = io::Result<ClientConnection>> + use<> {
-        let acceptor = self.tls.as_ref().map(|tls| tls.get_acceptor(interface));
-        async move {
-            socket.set_nodelay(true)?;
-            socket2::SockRef::from(&socket).set_tcp_keepalive(
-                &socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)),
-            )?;
-            let Some(acceptor) = acceptor else { return Ok(Either::Left(socket)) };
-            tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_tls(socket, acceptor, interface)).await?
-        }
+/// Sets the options of `socket`, and makes the handshake if the node has `tls`.
+pub fn start_session(
+    socket: TcpStream,
+    interface: Interface,
+    tls: Option<&Tls>,
+) -> impl Future<Output = io::Result<ClientConnection>> + use<> {
+    let acceptor = tls.map(|tls| tls.get_acceptor(interface));
+    async move {
+        socket.set_nodelay(true)?;
+        socket2::SockRef::from(&socket)
+            .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(Duration::from_secs(60)))?;
+        let Some(acceptor) = acceptor else { return Ok(Either::Left(socket)) };
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, accept_tls(socket, acceptor, interface)).await?
     }
 }
 
-async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+/// Returns the next connection for which a file descriptor is available.
+pub async fn accept_socket(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     loop {
         let check_descriptor = |accepted: (TcpStream, SocketAddr)| {
             DescriptorBudget::read_current().check_socket(&accepted.0).map(|()| accepted)

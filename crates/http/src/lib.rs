@@ -9,6 +9,7 @@ mod credential_metrics;
 mod known_ranges;
 mod metrics;
 mod poller;
+mod recovery;
 mod report;
 mod transport_metrics;
 mod view;
@@ -44,6 +45,7 @@ use tokio::time::timeout;
 
 use self::access::BearerToken;
 use self::poller::ClusterPoller;
+pub use self::recovery::serve_during_recovery;
 
 /// The time after which an idle connection, or one with an incomplete request, is closed.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -82,11 +84,8 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
                 |body: Body| body.map_frame(move |frame| charge_frame(frame, &client));
             service.call(request).map_ok(|response| response.map(charge_body))
         });
-        let connection = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(HEADER_TIMEOUT)
-            .max_buf_size(MAX_HEADER_SIZE)
-            .serve_connection(TokioIo::new(stream), service);
+        let connection =
+            create_connection_builder().serve_connection(TokioIo::new(stream), service);
         async move {
             let mut connection = std::pin::pin!(connection);
             let mut result =
@@ -101,6 +100,19 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
     context.accept_connections(listener, Interface::Http, serve_connection).await;
 }
 
+fn create_connection_builder() -> http1::Builder {
+    let mut builder = http1::Builder::new();
+    builder
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_HEADER_SIZE);
+    builder
+}
+
+async fn get_liveness() -> &'static str {
+    "ok\n"
+}
+
 fn create_router(context: &FrontendContext) -> Router {
     let poller = Arc::new(ClusterPoller::new(context.clone()));
     Router::new()
@@ -112,7 +124,7 @@ fn create_router(context: &FrontendContext) -> Router {
         )
         .route_layer(middleware::from_fn_with_state(context.clone(), access::require_read_role))
         .merge(assets::create_router())
-        .route("/healthz", get(async || "ok\n"))
+        .route("/healthz", get(get_liveness))
         .route("/readyz", get(get_readiness))
         .layer(middleware::map_response(add_security_headers))
         .with_state(context.clone())

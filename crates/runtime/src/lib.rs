@@ -27,6 +27,7 @@ pub mod machine_files;
 mod memory_prefaulter;
 mod memory_purger;
 mod peer_sockets;
+mod recovery_progress;
 pub mod request_metrics;
 mod responses;
 mod schedule;

@@ -28,6 +28,7 @@ use super::machine_files::detect_moved_directory;
 use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
 use super::peer_sockets::PeerSockets;
+use super::recovery_progress::report_progress;
 use super::schedule::Schedule;
 use super::state_directories::{create_state_directories, open_position_files};
 use super::thread_policy::ThreadPolicy;
@@ -75,7 +76,8 @@ pub fn start_runtime(
     let faults = config.fault_injection.clone().map(FaultInjector::new);
     let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
     let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay.clone());
-    let (node, storage, mut worker, cluster_record) = recover_node(config, data.clone())?;
+    let (node, storage, mut worker, cluster_record) =
+        report_progress(&data, || recover_node(config, data.clone()))?;
     let (sockets, handle, peer_poll) = create_transport(config, listener, tls, faults)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
     let (jobs, job_receiver) = mpsc::channel();

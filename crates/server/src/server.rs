@@ -10,7 +10,7 @@ use epochkv_platform::config::ServerConfig;
 use epochkv_platform::descriptor_budget::DescriptorBudget;
 use epochkv_platform::machine;
 use epochkv_platform::security::Credentials;
-use epochkv_runtime::{ServerError, start_runtime};
+use epochkv_runtime::{NodeHandle, ServerError, start_runtime};
 use epochkv_transport::{bind_listener, bind_peer_listener};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
@@ -33,15 +33,30 @@ const LINGER_DURATION: Duration = Duration::from_millis(100);
 pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<(), ServerError> {
     let timeout = Duration::from_millis(config.runtime.shutdown_timeout_ms);
     let (resp_closed_sender, resp_closed) = oneshot::channel();
-    let start = move || {
-        let credentials = Credentials::load(&config)?;
-        start_server(&config, &credentials, resp_closed_sender).map(|server| (server, credentials))
+    let prepare = move || -> Result<_, ServerError> {
+        Ok((Credentials::load(&config)?, Listeners::bind(&config)?, config))
     };
-    let Some(started) = signals.run_startup_step(start).await? else {
-        tracing::info!("stopping during the start-up");
-        return Ok(());
+    let Some(prepared) = signals.run_startup_step(prepare).await? else { return Ok(()) };
+    let (credentials, Listeners { grpc, resp, http, peer }, config) = prepared?;
+    let tls = credentials.tls.clone();
+    let recover = move || start_runtime(&config, peer, tls).map(|runtime| (runtime, config));
+    let recovered = tokio::select! {
+        biased;
+        recovered = signals.run_startup_step(recover) => recovered?,
+        never = epochkv_http::serve_during_recovery(&http, credentials.tls.as_ref()) => match never {},
     };
-    let ((context, mut frontends, failure), credentials) = started?;
+    let Some(((node, failure), config)) = recovered.transpose()? else { return Ok(()) };
+    let context = create_context(&config, &credentials, node);
+    let mut frontends = JoinSet::new();
+    let serve_resp = epochkv_resp::serve(resp, context.clone());
+    frontends.spawn(async move {
+        serve_resp.await;
+        let _ = resp_closed_sender.send(());
+    });
+    frontends.spawn(epochkv_grpc::serve(grpc, context.clone()));
+    frontends.spawn(epochkv_http::serve(http, context.clone()));
+    frontends.spawn(epochkv_frontend::health::run_checks(context.clone()));
+    log_start(&config, &context);
     let handover = async {
         context.shutdown.cancelled().await;
         tokio::time::timeout(timeout, run_handover(&context, resp_closed)).await
@@ -67,42 +82,47 @@ pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<()
     }
 }
 
-/// Returns the frontends' context, their tasks, and a future that ends when a thread fails. `resp_closed` gets a message
-/// when the last Redis connection has closed after the shutdown.
-fn start_server(
+/// The node's sockets. Binding them before the recovery reports a wrong address at once.
+struct Listeners {
+    grpc: TcpListener,
+    resp: TcpListener,
+    http: TcpListener,
+    peer: mio::net::TcpListener,
+}
+
+impl Listeners {
+    fn bind(config: &ServerConfig) -> Result<Self, ServerError> {
+        machine::raise_open_file_limit();
+        let budget = DescriptorBudget::read_current();
+        let (open_file_limit, max_count) =
+            (budget.get_open_file_limit(), budget.get_max_client_count());
+        if max_count < config.limits.max_connections {
+            tracing::warn!(open_file_limit, "lowering limits.max_connections to {max_count}");
+        }
+        let bind_client = |address| TcpListener::from_std(bind_listener(address)?);
+        let [grpc, resp, http, peer] = config.listen.get_fields();
+        Ok(Self {
+            grpc: bind_field(grpc, bind_client)?,
+            resp: bind_field(resp, bind_client)?,
+            http: bind_field(http, bind_client)?,
+            peer: bind_field(peer, |address| bind_peer_listener(address, &config.runtime))?,
+        })
+    }
+}
+
+fn create_context(
     config: &ServerConfig,
     credentials: &Credentials,
-    resp_closed: oneshot::Sender<()>,
-) -> Result<(FrontendContext, JoinSet<()>, impl Future<Output = ServerError> + use<>), ServerError>
-{
-    machine::raise_open_file_limit();
-    let budget = DescriptorBudget::read_current();
-    let (open_file_limit, max_count) =
-        (budget.get_open_file_limit(), budget.get_max_client_count());
-    if max_count < config.limits.max_connections {
-        tracing::warn!(open_file_limit, "lowering limits.max_connections to {max_count}");
-    }
-    let (tls, authenticator) = (credentials.tls.clone(), credentials.authenticator.clone());
-
-    // Binding before the recovery reports a wrong address at once.
-    let bind_client = |address| TcpListener::from_std(bind_listener(address)?);
-    let [grpc, resp, http, peer] = config.listen.get_fields();
-    let (grpc, resp, http) = (
-        bind_field(grpc, bind_client)?,
-        bind_field(resp, bind_client)?,
-        bind_field(http, bind_client)?,
-    );
-    let peer = bind_field(peer, |address| bind_peer_listener(address, &config.runtime))?;
-
-    let (node, failure) = start_runtime(config, peer, tls.clone())?;
-    let context = FrontendContext {
+    node: NodeHandle,
+) -> FrontendContext {
+    FrontendContext {
         cluster_name: config.cluster_name.as_str().into(),
         data_directory: config.data_directory.as_path().into(),
         node,
         threads: FrontendThreads::new(machine::get_core_count()),
         info: Arc::new(config.get_node_config().info),
-        authenticator,
-        tls,
+        authenticator: credentials.authenticator.clone(),
+        tls: credentials.tls.clone(),
         reloads: credentials.reloads.clone(),
         health: Arc::default(),
         http_port: config.listen.http.port(),
@@ -113,16 +133,10 @@ fn start_server(
         max_data_bytes: config.settings.max_data_bytes,
         shutdown: CancellationToken::new(),
         handover_end: CancellationToken::new(),
-    };
-    let mut frontends = JoinSet::new();
-    let serve_resp = epochkv_resp::serve(resp, context.clone());
-    frontends.spawn(async move {
-        serve_resp.await;
-        let _ = resp_closed.send(());
-    });
-    frontends.spawn(epochkv_grpc::serve(grpc, context.clone()));
-    frontends.spawn(epochkv_http::serve(http, context.clone()));
-    frontends.spawn(epochkv_frontend::health::run_checks(context.clone()));
+    }
+}
+
+fn log_start(config: &ServerConfig, context: &FrontendContext) {
     tracing::info!(
         id = config.id.0,
         region = config.region,
@@ -135,7 +149,6 @@ fn start_server(
         max_data_bytes = config.settings.max_data_bytes,
         "started"
     );
-    Ok((context, frontends, failure))
 }
 
 fn bind_field<T>(

@@ -49,10 +49,12 @@ impl Signals {
             .spawn(run_step)
             .map_err(|cause| ServerError::System { action: "start a thread", cause })?;
         tokio::select! {
-            result = receiver => result.map(Some).map_err(|_| ServerError::ThreadPanicked("startup")),
-            _ = self.terminate.recv() => Ok(None),
-            _ = self.interrupt.recv() => Ok(None),
+            result = receiver => return result.map(Some).map_err(|_| ServerError::ThreadPanicked("startup")),
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
         }
+        tracing::info!("stopping during the start-up");
+        Ok(None)
     }
 
     pub(crate) async fn receive_request(&mut self) -> SignalRequest {

@@ -6,13 +6,14 @@ use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 
-use epochkv_local_cluster::PortBlock;
+use epochkv_client::AdminClient;
+use epochkv_local_cluster::{PortBlock, initialize_cluster};
 use tonic::transport::Channel;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_client::HealthClient;
 
-use super::node::create_node_command;
+use super::node::{create_client_options, create_node_command};
 use super::*;
 
 /// A named pipe in place of a file holds the start-up at a known step.
@@ -31,6 +32,41 @@ async fn start_up_survives_sighup_and_ends_at_sigterm() {
         kill_process(Pid::from_child(&node.0), Signal::HUP).unwrap();
         assert_eq!(node.stop(Signal::TERM).await.code(), Some(0), "while reading {name}");
     }
+}
+
+/// A named pipe in place of the cluster's record holds the recovery.
+#[tokio::test]
+async fn probes_are_answered_and_progress_is_logged_during_the_recovery() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let create_command = || create_node_command(directory.path(), ports.get_base_port(), "");
+    let mut node = Process::spawn(create_command().stderr(Stdio::null()));
+    let admin = AdminClient::new(create_client_options(ports.get_base_port())).unwrap();
+    initialize_cluster(&admin, None).await.unwrap();
+    node.stop(Signal::TERM).await;
+    let mut paths =
+        fs::read_dir(directory.path().join("markers")).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.to_str().unwrap().contains("node-1-cluster-")).unwrap();
+    let record = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+
+    let log_path = directory.path().join("node.log");
+    let _node = Process::spawn(create_command().stderr(fs::File::create(&log_path).unwrap()));
+    let mut pipe = fs::OpenOptions::new().write(true).open(path).unwrap();
+    let request_page = |path: &str| {
+        let mut socket = TcpStream::connect(("127.0.0.1", ports.get_base_port() + 2)).unwrap();
+        socket.set_read_timeout(Some(common::TIMEOUT)).unwrap();
+        write!(socket, "GET /{path} HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(socket).unwrap()
+    };
+    assert!(request_page("healthz").contains(" 200 "));
+    assert!(request_page("readyz").contains("reading its data directory"));
+    let has_progress = async || fs::read_to_string(&log_path).unwrap().contains("read_mib");
+    common::wait_until("the log has the progress", has_progress).await;
+    pipe.write_all(&record).unwrap();
+    drop(pipe);
+    common::wait_until("the node is ready", async || request_page("readyz").contains(" 200 "))
+        .await;
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
@@ -30,6 +31,7 @@ pub struct OsFileSystem {
     directory: Arc<File>,
     is_writable: bool,
     sync_delay: SyncDelay,
+    read_bytes: Arc<AtomicU64>,
 }
 
 impl OsFileSystem {
@@ -49,6 +51,7 @@ impl OsFileSystem {
             directory: Arc::new(directory),
             is_writable: false,
             sync_delay: Default::default(),
+            read_bytes: Arc::default(),
         }
         .lock_directory(File::try_lock_shared)
     }
@@ -75,6 +78,7 @@ impl OsFileSystem {
                 directory: Arc::new(File::open(&path)?),
                 path,
                 sync_delay: SyncDelay::default(),
+                read_bytes: Arc::default(),
             })
         };
         open_directory().map_err(|error| convert_error("open", path, error))
@@ -83,6 +87,11 @@ impl OsFileSystem {
     /// Makes the syncs of the directory, and of the files opened afterwards, slower by `sync_delay`.
     pub fn with_sync_delay(self, sync_delay: SyncDelay) -> Self {
         Self { sync_delay, ..self }
+    }
+
+    /// Returns the size of all reads through this value and its clones.
+    pub fn get_read_bytes(&self) -> u64 {
+        self.read_bytes.load(Ordering::Relaxed)
     }
 
     /// Returns an error if the path with which the directory was opened now names another one, or none.
@@ -114,6 +123,7 @@ impl OsFileSystem {
             aligned_buffer: is_direct.then(Vec::new),
             has_unsynced_write: false,
             sync_delay: self.sync_delay.clone(),
+            read_bytes: self.read_bytes.clone(),
         })
     }
 }
@@ -217,6 +227,7 @@ pub struct OsFile {
     aligned_buffer: Option<Vec<u8>>,
     has_unsynced_write: bool,
     sync_delay: SyncDelay,
+    read_bytes: Arc<AtomicU64>,
 }
 
 impl FileHandle for OsFile {
@@ -231,6 +242,7 @@ impl FileHandle for OsFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let result = self.file.read_exact_at(buffer, offset);
+        self.read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
         result.map_err(|error| StorageError::from_io("read", &self.name, error))
     }
 
