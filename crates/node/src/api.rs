@@ -5,8 +5,8 @@ use epochkv_api::Refusal;
 use epochkv_consensus::NodeId;
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, ConfigResult};
 use epochkv_kv::{
-    Batch, Command, HoldAction, HoldRequest, HoldResult, Operation, ReadResult, Scan, ScanPage,
-    Transaction, TransactionResult, WriteResult,
+    Batch, Command, HoldAction, HoldRequest, HoldResult, Operation, Part, ReadResult, Scan,
+    ScanPage, Transaction, TransactionResult, WriteResult,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +47,28 @@ pub enum Request {
     Transaction(Transaction),
     /// Creates, ends, extends or reads a hold. The caller supplies the request ID of a change.
     Hold(Box<HoldRequest>),
+    /// Reads the request record of a transaction on one of its keys. Only a node makes this request.
+    FindResult(Box<ResultQuery>),
+}
+
+/// The search for the result of a transaction whose part was refused. An earlier attempt may have been applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultQuery {
+    /// Has the key and the request ID. It is not executed.
+    pub(crate) resolve: Command,
+    pub(crate) fingerprint: u64,
+    /// The answer if the key has no record.
+    pub(crate) refusal: Refusal,
+}
+
+impl ResultQuery {
+    pub(crate) fn new(Part { key, request_id, fingerprint, .. }: Part, refusal: Refusal) -> Self {
+        Self {
+            resolve: Command { key, request_id, operation: Operation::Resolve },
+            fingerprint,
+            refusal,
+        }
+    }
 }
 
 impl Request {
@@ -57,6 +79,7 @@ impl Request {
             Self::Batch(batch) => batch.get_size(),
             Self::Transaction(transaction) => transaction.get_size(),
             Self::Hold(hold) => hold.get_size(),
+            Self::FindResult(query) => query.resolve.get_size(),
             Self::Get(key) => key.len(),
             Self::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
             Self::Configure(_) | Self::Query(_) | Self::Copy(_) => 0,
@@ -95,7 +118,16 @@ impl Request {
         }
     }
 
-    /// Calls `check` for the command of a write or for each step of a batch, and returns its first error.
+    /// Returns the request ID of a write, or of a transaction that writes.
+    pub(crate) fn find_request_id(&self) -> Option<&Bytes> {
+        match self {
+            Self::Write(command) => Some(&command.request_id),
+            Self::Transaction(transaction) if self.has_effect() => Some(&transaction.request_id),
+            _ => None,
+        }
+    }
+
+    /// Calls `check` for the command of a write, or for each one of a batch or a transaction, and returns its first error.
     pub(crate) fn check_commands<E>(
         &self,
         mut check: impl FnMut(&Command) -> Result<(), E>,
@@ -103,11 +135,14 @@ impl Request {
         match self {
             Self::Write(command) => check(command),
             Self::Batch(batch) => batch.iter_commands().try_for_each(|command| check(&command)),
+            Self::Transaction(transaction) => {
+                transaction.iter_commands().try_for_each(|command| check(&command))
+            }
             _ => Ok(()),
         }
     }
 
-    /// Returns whether `predicate` holds for the command of a write or for a step of a batch.
+    /// Returns whether `predicate` holds for a command of [`Self::check_commands`].
     pub(crate) fn has_command(&self, predicate: impl Fn(&Command) -> bool) -> bool {
         self.check_commands(|command| if predicate(command) { Err(()) } else { Ok(()) }).is_err()
     }

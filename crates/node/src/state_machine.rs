@@ -6,8 +6,8 @@ use bytes::Bytes;
 use epochkv_consensus::{Instance, Proposal, RangeId, copy_payload};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
 use epochkv_kv::{
-    ApplySink, Batch, Command, CommandOutcome, CommandTime, ExpiryChange, MemoryUse, Settle, Store,
-    StoreStats, WriteResult,
+    ApplySink, Batch, Command, CommandOutcome, CommandTime, ExpiryChange, MemoryUse, Part, Settle,
+    Store, StoreStats, WriteResult,
 };
 
 use crate::encoding::{decode_exact, encode_into};
@@ -30,6 +30,8 @@ const MAX_COPIED_COMMAND_SIZE: usize = 512;
 pub(crate) const HORIZON_REQUEST_NUMBER: u64 = 0;
 /// The request number of a [`Settle`], which is no client's write.
 pub(crate) const SETTLE_REQUEST_NUMBER: u64 = u64::MAX - 1;
+/// The request number of a part with an attempt. Its origin gets reports in place of an outcome.
+pub(crate) const PART_REQUEST_NUMBER: u64 = u64::MAX;
 
 #[derive(Clone, Debug)]
 #[allow(clippy::large_enum_variant, reason = "a box would add a cache miss to every operation")]
@@ -82,16 +84,29 @@ pub(crate) struct StateMachine {
 }
 
 pub(crate) fn encode_write(command: &Command, time_s: u32) -> Bytes {
+    encode_timed_payload(command.get_size(), time_s, |payload| {
+        epochkv_kv::encode_command(command, payload)
+    })
+}
+
+/// Since cluster version 5.
+pub(crate) fn encode_part(part: &Part, time_s: u32) -> Bytes {
+    encode_timed_payload(part.get_size(), time_s, |payload| epochkv_kv::encode_part(part, payload))
+}
+
+/// `size` is that of the command's keys and values.
+#[inline]
+fn encode_timed_payload(size: usize, time_s: u32, encode_command: impl Fn(&mut Vec<u8>)) -> Bytes {
     thread_local! {
         static BUFFER: RefCell<Vec<u8>> = RefCell::default();
     }
     let encode_payload = |payload: &mut Vec<u8>| {
         payload.push(FIRST_USE_COMMAND_KIND);
         payload.extend_from_slice(&time_s.to_le_bytes());
-        epochkv_kv::encode_command(command, payload);
+        encode_command(payload);
     };
-    if command.get_size() > MAX_COPIED_COMMAND_SIZE {
-        let mut payload = Vec::with_capacity(command.get_size() + 20);
+    if size > MAX_COPIED_COMMAND_SIZE {
+        let mut payload = Vec::with_capacity(size + 80);
         encode_payload(&mut payload);
         return payload.into();
     }

@@ -153,6 +153,7 @@ impl Clients {
             }
             Request::Transaction(_)
             | Request::Hold(_)
+            | Request::FindResult(_)
             | Request::Scan(_)
             | Request::Configure(_)
             | Request::Query(_)

@@ -156,6 +156,19 @@ impl Store {
         self.find_stored_result(&command, time_s)
     }
 
+    /// Like [`Self::find_result`], for the part with `fingerprint` whose key and request ID `resolve` has.
+    pub fn find_part_result(
+        &self,
+        resolve: &Command,
+        fingerprint: u64,
+        time_s: u32,
+    ) -> Option<WriteResult> {
+        let mut bytes = Scratch::new();
+        EncodedId::write(&resolve.request_id, &mut bytes);
+        let id = EncodedId::read(&mut Reader(&bytes))?;
+        self.find_duplicate_result(&resolve.key, id, Some(fingerprint), time_s)
+    }
+
     pub(super) fn find_stored_result(
         &self,
         command: &CommandView,
@@ -166,20 +179,30 @@ impl Store {
             OperationView::Resolve => None,
             _ => return None,
         };
-        let state = self.keys.find_state(command.key);
-        let slot = self.requests.find_slot_in_any_case(command.id, command.key);
+        self.find_duplicate_result(command.key, command.id, fingerprint, time_s)
+    }
+
+    fn find_duplicate_result(
+        &self,
+        key: &[u8],
+        sent_id: EncodedId,
+        fingerprint: Option<u64>,
+        time_s: u32,
+    ) -> Option<WriteResult> {
+        let state = self.keys.find_state(key);
+        let slot = self.requests.find_slot_in_any_case(sent_id, key);
         let (id, record) = (slot.get_id(), self.requests.get_record(&slot));
         let is_expired = match record {
             Some(_) => id.expiry_s < time_s,
             None => {
-                self.requests.removal.must_expire(id, command.key, false)
-                    || self.fingerprints.contains_id(command.id, command.key)
+                self.requests.removal.must_expire(id, key, false)
+                    || self.fingerprints.contains_id(sent_id, key)
             }
         };
         if is_expired || self.requests.is_given_up(id) {
             // An entry that joined the queue with this ID still executes.
             return self
-                .find_queue_end(command.key)
+                .find_queue_end(key)
                 .is_none()
                 .then(|| describe_state(WriteStatus::IdExpired, state));
         }

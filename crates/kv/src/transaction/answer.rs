@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{WriteResult, WriteStatus};
+use crate::{Operation, Transaction, WriteResult, WriteStatus};
 
 /// The largest total size of the values in a [`TransactionResult`]. A read-only transaction above it is refused. Any other
 /// has taken effect by then, so each of its results with a value becomes an [`OperationResult::Status`].
@@ -102,8 +102,88 @@ impl TransactionResult {
             .filter(|&(_, status)| status != WriteStatus::Applied)
     }
 
+    /// Replaces each result that has a value by its status.
+    pub fn remove_values(&mut self) {
+        for result in &mut self.operations {
+            if let OperationResult::Exact(WriteResult { status, previous_value: Some(_), .. }) =
+                result
+            {
+                *result = OperationResult::Status(*status);
+            }
+        }
+    }
+
     /// Returns the total size of the returned values.
     pub fn get_size(&self) -> usize {
         self.operations.iter().map(OperationResult::get_size).sum()
+    }
+}
+
+/// What the origin knows about the operations of one part.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PartAnswer {
+    /// Nothing.
+    Missing,
+    /// The part has voted yes.
+    Succeeded,
+    /// The part has voted no from beyond the cursor, and does not [return values](crate::Part::returns_values).
+    FailedEarly,
+    /// The part's result.
+    Result(WriteResult),
+}
+
+/// Returns the status with which `operation` fails on an integer, unless it can have two.
+pub(super) fn find_early_failure(operation: &Operation) -> Option<WriteStatus> {
+    let &Operation::Add { delta, min, max, .. } = operation else { return None };
+    let may_overflow = (delta < 0 && min.is_none()) || (delta > 0 && max.is_none());
+    match (may_overflow, min.or(max)) {
+        (true, Some(_)) => None,
+        (true, None) => Some(WriteStatus::Overflow),
+        (false, _) => Some(WriteStatus::OutOfBounds),
+    }
+}
+
+impl Transaction {
+    /// Returns the result with `status`, from one of `answers` for each part. It is the same whether those are votes or the
+    /// records that a retry finds.
+    pub fn create_result(
+        &self,
+        status: TransactionStatus,
+        answers: impl IntoIterator<Item = PartAnswer>,
+    ) -> TransactionResult {
+        if !matches!(status, TransactionStatus::Applied | TransactionStatus::Aborted) {
+            return TransactionResult { status, operations: Vec::new() };
+        }
+        let has_exact_results = self.has_exact_results();
+        let mut operations = vec![OperationResult::Unreported; self.operations.len()];
+        let mut indexes = Vec::from_iter(0..self.operations.len());
+        indexes.sort_by_key(|&index| &self.operations[index].key);
+        let groups = indexes
+            .chunk_by(|&first, &second| self.operations[first].key == self.operations[second].key);
+        for (indexes, answer) in groups.zip(answers) {
+            let results = match &answer {
+                PartAnswer::Result(result) => result.decode_operation_results(),
+                _ => None,
+            };
+            let mut results = results.into_iter().flatten();
+            for &index in indexes {
+                let item = &self.operations[index];
+                let operation_status = match (results.next(), &answer) {
+                    (Some(result), _) if has_exact_results => {
+                        operations[index] = OperationResult::Exact(result);
+                        continue;
+                    }
+                    _ if !item.is_required => None,
+                    (Some(result), _) => Some(result.status),
+                    (None, PartAnswer::FailedEarly) => find_early_failure(&item.operation),
+                    (None, _) => (answer == PartAnswer::Succeeded
+                        || status == TransactionStatus::Applied)
+                        .then_some(WriteStatus::Applied),
+                };
+                operations[index] =
+                    operation_status.map_or(OperationResult::Unreported, OperationResult::Status);
+            }
+        }
+        TransactionResult { status, operations }
     }
 }

@@ -4,8 +4,6 @@ mod answer;
 mod commands;
 mod results;
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -13,9 +11,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::codec::Writer;
 use crate::payload::compute_operation_fingerprint;
 use crate::validation::validate_request_id_size;
-use crate::{InvalidCommand, Operation, validate_key};
+use crate::{Command, InvalidCommand, Operation, validate_key};
 pub use answer::{
-    MAX_TRANSACTION_RESULT_BYTES, OperationResult, TransactionResult, TransactionStatus,
+    MAX_TRANSACTION_RESULT_BYTES, OperationResult, PartAnswer, TransactionResult, TransactionStatus,
 };
 pub(crate) use commands::EncodedAttempt;
 pub use commands::{Attempt, AttemptOutcome, Part, PartOperation, Settle};
@@ -75,18 +73,10 @@ impl Transaction {
         if !(1..=MAX_TRANSACTION_OPERATION_COUNT).contains(&self.operations.len()) {
             return Err(InvalidCommand::TransactionOperationCount(self.operations.len()));
         }
-        for (index, TransactionOperation { key, operation, .. }) in
-            self.operations.iter().enumerate()
-        {
-            if !operation.is_key_operation() {
-                return Err(InvalidCommand::UnsupportedOperation { index });
-            }
-            (validate_key(key).and_then(|()| operation.validate_arguments())).map_err(|cause| {
-                InvalidCommand::TransactionOperation { index, cause: cause.into() }
-            })?;
+        for (index, item) in self.operations.iter().enumerate() {
+            validate_operation(index, &item.key, &item.operation)?;
         }
-        let keys = BTreeSet::from_iter(self.operations.iter().map(|item| &item.key));
-        match (keys.iter().map(|key| key.len()).sum(), self.get_size()) {
+        match (self.list_keys().iter().map(|key| key.len()).sum(), self.get_size()) {
             (size, _) if size > MAX_TRANSACTION_KEY_BYTES => {
                 Err(InvalidCommand::TransactionKeySize(size))
             }
@@ -111,32 +101,129 @@ impl Transaction {
         xxh3_64(&bytes)
     }
 
+    /// Returns the distinct keys in ascending order, which is the order of the parts.
+    pub fn list_keys(&self) -> Vec<&Bytes> {
+        let mut keys = Vec::from_iter(self.operations.iter().map(|item| &item.key));
+        keys.sort_unstable();
+        keys.dedup();
+        keys
+    }
+
+    /// Returns whether all operations have the same key.
+    pub fn has_one_key(&self) -> bool {
+        self.operations.windows(2).all(|pair| pair[0].key == pair[1].key)
+    }
+
+    /// Iterates over the operations as single-key commands, for the checks of writes. A read-only transaction has none.
+    pub fn iter_commands(&self) -> impl Iterator<Item = Command> {
+        let operations = if self.is_read_only() { &[][..] } else { &self.operations };
+        operations.iter().map(|TransactionOperation { key, operation, .. }| Command {
+            key: key.clone(),
+            request_id: self.request_id.clone(),
+            operation: operation.clone(),
+        })
+    }
+
     /// Returns the parts of one `attempt` of a valid transaction, in key order. On one key, it needs no attempt.
     pub fn create_parts(&self, attempt: Attempt) -> Vec<Part> {
-        let mut groups = BTreeMap::<Bytes, Vec<PartOperation>>::new();
-        for TransactionOperation { key, operation, is_required } in self.operations.iter().cloned()
-        {
-            groups.entry(key).or_default().push(PartOperation { operation, is_required });
-        }
-        let (request_id, keys, fingerprint) = match self.is_read_only() {
-            true => (Bytes::new(), Vec::new(), 0),
-            false => (
-                self.request_id.clone(),
-                groups.keys().cloned().collect(),
-                self.compute_fingerprint(),
-            ),
+        self.divide_operations((!self.has_one_key()).then_some(attempt))
+    }
+
+    /// Returns the part of a valid transaction that [has one key](Self::has_one_key).
+    pub fn create_only_part(&self) -> Part {
+        let [part] = self.divide_operations(None).try_into().expect("the transaction has one key");
+        part
+    }
+
+    fn divide_operations(&self, attempt: Option<Attempt>) -> Vec<Part> {
+        let keys = self.list_keys();
+        let (request_id, named_keys, fingerprint) = match self.is_read_only() {
+            true => (Bytes::new(), &[][..], 0),
+            false => (self.request_id.clone(), &keys[..], self.compute_fingerprint()),
         };
-        let attempt = (groups.len() > 1).then_some(attempt);
-        let returns_values = self.has_exact_results();
-        let create_part = |(key, operations): (Bytes, _)| Part {
-            other_keys: keys.iter().filter(|&other| *other != key).cloned().collect(),
-            key,
+        let create_part = |&key: &&Bytes| Part {
+            key: key.clone(),
             request_id: request_id.clone(),
             attempt,
+            other_keys: named_keys.iter().copied().filter(|&other| other != key).cloned().collect(),
             fingerprint,
-            returns_values,
-            operations,
+            returns_values: false,
+            operations: Vec::new(),
         };
-        groups.into_iter().map(create_part).collect()
+        let mut parts: Vec<_> = keys.iter().map(create_part).collect();
+        for TransactionOperation { key, operation, is_required } in &self.operations {
+            let operation =
+                PartOperation { operation: operation.clone(), is_required: *is_required };
+            parts[keys.partition_point(|&other| other < key)].operations.push(operation);
+        }
+        let has_exact_results = self.has_exact_results();
+        for part in &mut parts {
+            part.returns_values = has_exact_results || part.has_ambiguous_early_failure();
+        }
+        parts
+    }
+}
+
+fn validate_operation(
+    index: usize,
+    key: &[u8],
+    operation: &Operation,
+) -> Result<(), InvalidCommand> {
+    if !operation.is_key_operation() {
+        return Err(InvalidCommand::UnsupportedOperation { index });
+    }
+    (validate_key(key).and_then(|()| operation.validate_arguments()))
+        .map_err(|cause| InvalidCommand::TransactionOperation { index, cause: cause.into() })
+}
+
+impl Part {
+    /// Returns whether the part belongs to a read-only transaction.
+    pub fn is_read_part(&self) -> bool {
+        self.request_id.is_empty()
+    }
+
+    /// Returns the total size of the request ID, the keys and the values, in bytes.
+    pub fn get_size(&self) -> usize {
+        let key_bytes: usize = self.other_keys.iter().map(|key| key.len()).sum();
+        let value_bytes: usize = self.operations.iter().map(|item| item.operation.get_size()).sum();
+        self.key.len() + self.request_id.len() + key_bytes + value_bytes
+    }
+
+    /// Checks that every replica can decode the part.
+    pub fn validate_arguments(&self) -> Result<(), InvalidCommand> {
+        if self.operations.is_empty() || self.other_keys.len() >= MAX_TRANSACTION_OPERATION_COUNT {
+            return Err(InvalidCommand::TransactionOperationCount(
+                self.other_keys.len() + self.operations.len(),
+            ));
+        }
+        self.other_keys.iter().try_for_each(|key| validate_key(key))?;
+        for (index, item) in self.operations.iter().enumerate() {
+            validate_operation(index, &self.key, &item.operation)?;
+        }
+        match self.is_read_part() && self.operations.iter().all(|item| item.operation.is_read()) {
+            true => Ok(()),
+            false => validate_request_id_size(&self.request_id),
+        }
+    }
+
+    /// Like [`Transaction::iter_commands`].
+    pub fn iter_commands(&self) -> impl Iterator<Item = Command> {
+        let operations = if self.is_read_part() { &[][..] } else { &self.operations };
+        operations.iter().map(|item| Command {
+            key: self.key.clone(),
+            request_id: self.request_id.clone(),
+            operation: item.operation.clone(),
+        })
+    }
+
+    /// Returns whether an early no vote, which only a required add causes, would not tell each required operation's status.
+    fn has_ambiguous_early_failure(&self) -> bool {
+        let required =
+            self.operations.iter().filter(|item| item.is_required).map(|item| &item.operation);
+        required.clone().any(|operation| {
+            matches!(operation, Operation::Add { .. })
+                && (required.clone().nth(1).is_some()
+                    || answer::find_early_failure(operation).is_none())
+        })
     }
 }

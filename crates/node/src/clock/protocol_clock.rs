@@ -17,17 +17,36 @@ const SAMPLE_COUNT: usize = 15;
 pub(crate) struct ProtocolClock {
     offset_us: u64,
     last_timestamp: Timestamp,
+    /// The stamp of the first part that this node holds. The promise does not advance to it.
+    reserved_stamp: Option<Timestamp>,
 }
 
 impl ProtocolClock {
-    /// Returns a value below every later stamp.
-    pub fn get_promise(&self, now_us: u64) -> Timestamp {
+    pub fn get_reading(&self, now_us: u64) -> Timestamp {
         self.last_timestamp.max(Timestamp(now_us + self.offset_us))
     }
 
+    /// Returns a value below every later stamp. It never decreases.
+    pub fn get_promise(&self, now_us: u64) -> Timestamp {
+        self.limit_promise(Timestamp(now_us + self.offset_us))
+    }
+
+    fn limit_promise(&self, promise: Timestamp) -> Timestamp {
+        let limit = self.reserved_stamp.map_or(u64::MAX, |stamp| stamp.0.saturating_sub(1));
+        self.last_timestamp.max(promise.min(Timestamp(limit)))
+    }
+
+    /// Returns the stamp of a new command. It repeats while the promise stays below a reserved stamp.
     pub fn take_timestamp(&mut self, now_us: u64) -> Timestamp {
-        self.last_timestamp = self.get_promise(now_us) + 1;
-        self.last_timestamp
+        self.last_timestamp = self.get_promise(now_us);
+        let timestamp = self.last_timestamp + 1;
+        self.last_timestamp = self.limit_promise(timestamp);
+        timestamp
+    }
+
+    /// Keeps `stamp` available in place of the previously reserved one, unless the promise has reached it.
+    pub fn set_reserved_stamp(&mut self, stamp: Option<Timestamp>, now_us: u64) {
+        (self.last_timestamp, self.reserved_stamp) = (self.get_promise(now_us), stamp);
     }
 
     /// Advances to a peer's `promise`, and to about where that peer's clock is `transit_us` later.

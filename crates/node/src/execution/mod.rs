@@ -7,7 +7,7 @@ mod parallel;
 
 use bytes::Bytes;
 use epochkv_consensus::{RangeId, Release};
-use epochkv_kv::{Scan, ScanPage, Store, WriteResult, WriteStatus, prefetch_value};
+use epochkv_kv::{Command, Scan, ScanPage, Store, WriteResult, WriteStatus, prefetch_value};
 use smallvec::SmallVec;
 
 pub(crate) use self::parallel::Executor;
@@ -19,7 +19,7 @@ use crate::range::{Range, RangeTable};
 use crate::requests::RequestRouter;
 use crate::state_events::{ViewEvent, ViewInput};
 use crate::state_machine::{Contents, StateMachine};
-use crate::{RangeCopy, Refusal, Request, Response};
+use crate::{RangeCopy, Refusal, Request, Response, ResultQuery};
 
 const MISSING_RANGE_MESSAGE: &str = "no range ends between its poll and its executions";
 
@@ -177,29 +177,20 @@ fn compute_response(
         }
         (Some(Request::Write(command)), Contents::Keys(store)) => {
             let refusal = requests.find_deferred_refusal(request_number)?;
-            let time_s = (context.get_wall_clock())
-                .get_command_time_s(context.get_wall_ms(), context.get_time_us());
-            // `IdExpired` would not be final, and `Full` would deny an earlier attempt that was applied.
-            if matches!(refusal, Refusal::Full(_)) && store.has_provisional_expiry(command, time_s)
-            {
-                return Some(Response::Refused(Refusal::Unavailable));
-            }
-            match store.find_result(command, time_s) {
-                result
-                    if depends_on_queue(
-                        store,
-                        &command.key,
-                        &command.request_id,
-                        result.as_ref(),
-                    ) =>
-                {
-                    Response::Refused(Refusal::Unavailable)
-                }
-                result => {
-                    result.map_or_else(|| Response::Refused(refusal.clone()), Response::Write)
-                }
-            }
+            find_earlier_result(command, None, refusal, store, context)
         }
+        (Some(Request::Transaction(transaction)), Contents::Keys(store)) => {
+            let refusal = requests.find_deferred_refusal(request_number)?;
+            let query = ResultQuery::new(transaction.create_only_part(), refusal.clone());
+            find_earlier_result(&query.resolve, Some(query.fingerprint), refusal, store, context)
+        }
+        (Some(Request::FindResult(query)), Contents::Keys(store)) => find_earlier_result(
+            &query.resolve,
+            Some(query.fingerprint),
+            &query.refusal,
+            store,
+            context,
+        ),
         (Some(Request::Query(query)), Contents::Configuration(state)) => {
             Response::Query(Box::new(state.query(query)))
         }
@@ -215,6 +206,30 @@ fn compute_response(
         _ => return None,
     };
     Some(response)
+}
+
+/// Returns the stored result of `command`, or of the part with its ID and `part_fingerprint`, and otherwise `refusal`.
+fn find_earlier_result(
+    command: &Command,
+    part_fingerprint: Option<u64>,
+    refusal: &Refusal,
+    store: &Store,
+    context: &NodeContext,
+) -> Response {
+    let time_s =
+        context.get_wall_clock().get_command_time_s(context.get_wall_ms(), context.get_time_us());
+    // `IdExpired` would not be final, and `Full` would deny an earlier attempt that was applied.
+    if matches!(refusal, Refusal::Full(_)) && store.has_provisional_expiry(command, time_s) {
+        return Response::Refused(Refusal::Unavailable);
+    }
+    let result = match part_fingerprint {
+        Some(fingerprint) => store.find_part_result(command, fingerprint, time_s),
+        None => store.find_result(command, time_s),
+    };
+    if depends_on_queue(store, &command.key, &command.request_id, result.as_ref()) {
+        return Response::Refused(Refusal::Unavailable);
+    }
+    result.map_or_else(|| Response::Refused(refusal.clone()), Response::Write)
 }
 
 /// Returns whether a queued command may change the `result` that the records of `store` have for `request_id` on `key`.

@@ -3,11 +3,15 @@
 //! Each may be lost, and none is duplicated. They need cluster version 5.
 
 use bytes::Bytes;
-use epochkv_consensus::NodeId;
-use epochkv_kv::{Attempt, AttemptOutcome, AttemptStatus, Vote, WriteResult};
+use epochkv_consensus::{NodeId, Timestamp};
+use epochkv_kv::{Attempt, AttemptOutcome, AttemptStatus, Part, Vote, WriteResult};
 use serde::{Deserialize, Serialize};
 
 use super::relay::RelayPath;
+use crate::Refusal;
+
+/// The longest time for which a proposer holds a part.
+pub(crate) const MAX_LEAD_US: u32 = 1_000_000;
 
 /// The messages of one flush of `source` for `path.target`. A relay does not decode them.
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +36,47 @@ pub(crate) enum TransactionMessage {
     Fence { attempt: Attempt, key: Bytes },
     /// To the replicas of the other keys: the part's key has logged `outcome`, and so will never ask for it.
     Logged { attempt: Attempt, part_index: u8, outcome: AttemptOutcome },
+    /// From the origin to a proposer, exactly once for each part.
+    Submit(PartSubmission),
+    /// To the origin: the part will never be proposed.
+    Refusal { attempt: Attempt, part_index: u16, refusal: PartRefusal },
+    /// To an origin: the longest time from the stamping of its parts to their arrival, since the last such message.
+    ArrivalDelay { delay_us: u32 },
+    /// From an origin: answer with `Proposers` if the range of `key` takes parts.
+    QueryProposers { key: Bytes },
+    /// To an origin: the proposers of the range of `key`, which takes parts.
+    Proposers { key: Bytes, nodes: Vec<NodeId> },
+    /// To the origin: a closing has probably dropped the part on `key`. That is no vote.
+    Dropped { attempt: Attempt, key: Bytes },
+}
+
+/// A part on the way to its proposer.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PartSubmission {
+    pub part: Part,
+    /// The position of its key among the sorted keys.
+    pub part_index: u16,
+    /// The distance from the origin's clock to the stamp, when the part left.
+    pub lead_us: u32,
+    /// As in `PeerMessage::ForwardWithFirstUse`, for a permanent request ID.
+    pub first_use_s: Option<u32>,
+}
+
+/// Why a proposer has refused a part.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum PartRefusal {
+    /// The proposer's promise had passed the stamp. This is its clock.
+    Late(Timestamp),
+    /// Another member proposes. `Proposers` has preceded the refusal.
+    NotProposer,
+    /// The node has no serving replica of the key, or suspects one of its proposers.
+    Unavailable,
+    /// The request ID cannot be checked yet.
+    Postponed,
+    /// A removal of request IDs has this stamp floor, which exceeds `first_use_s`.
+    BelowStampFloor(u32),
+    /// A plain write would get this refusal.
+    Refused(Refusal),
 }
 
 /// What a replica tells the origin about one part.

@@ -239,6 +239,7 @@ impl VersionedContent for Request {
             Self::Copy(_) => V1,
             Self::Write(command) => command.operation.get_min_version(),
             Self::Batch(_) | Self::Hold(_) | Self::Transaction(_) => ClusterVersion::V5,
+            Self::FindResult(_) => ClusterVersion::V5,
             Self::Configure(command) => command.get_min_version(),
             Self::Get(_)
             | Self::Scan(_)

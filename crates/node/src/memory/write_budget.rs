@@ -3,7 +3,7 @@
 //! A replica executes whatever was proposed, so this is also how far it can pass its `max_data_bytes`.
 
 use epochkv_kv::{
-    Batch, Command, Condition, MAX_BATCH_RESULT_BYTES, MAX_VALUE_SIZE, Operation, Store,
+    Batch, Command, Condition, MAX_BATCH_RESULT_BYTES, MAX_VALUE_SIZE, Operation, Part, Store,
 };
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -124,6 +124,20 @@ impl WriteBudget {
             earlier_operations.map(Operation::get_size).fold(previous_size, usize::max);
         let stored_size = MAX_BATCH_RESULT_BYTES.min(value_count * value_size);
         WriteCharge::with_stored_values(batch.get_size(), stored_size, tracked_key)
+    }
+
+    /// Like [`Self::compute_charge`], for a part. Its result has the key's value and each value that it puts at most once.
+    pub fn compute_part_charge<'a>(
+        &self,
+        part: &Part,
+        find_store: impl FnOnce() -> Option<&'a Store>,
+    ) -> WriteCharge {
+        let returns_value = part.operations.iter().any(|item| item.operation.returns_value());
+        if part.is_read_part() || !returns_value {
+            return WriteCharge::from_size(part.get_size());
+        }
+        let previous_size = self.get_previous_size(&part.key, None, find_store);
+        WriteCharge::with_stored_values(part.get_size(), previous_size + part.get_size(), None)
     }
 
     fn get_previous_size<'a>(

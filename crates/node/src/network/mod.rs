@@ -156,6 +156,21 @@ impl Links {
         self.clock.get_promise(now_us)
     }
 
+    /// Returns the protocol clock. The promise lags behind it while a held part is overdue.
+    pub fn get_clock(&self, now_us: u64) -> Timestamp {
+        self.clock.get_reading(now_us)
+    }
+
+    /// Advances the protocol clock to at least `timestamp`.
+    pub fn advance_clock(&mut self, timestamp: Timestamp, now_us: u64) {
+        self.clock.follow_peer(now_us, timestamp, None);
+    }
+
+    /// See [`ProtocolClock::set_reserved_stamp`].
+    pub fn set_reserved_stamp(&mut self, stamp: Option<Timestamp>, now_us: u64) {
+        self.clock.set_reserved_stamp(stamp, now_us);
+    }
+
     /// Returns the timestamp for a new command.
     pub fn take_timestamp(&mut self, now_us: u64) -> Timestamp {
         self.clock.take_timestamp(now_us)

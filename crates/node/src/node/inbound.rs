@@ -153,6 +153,7 @@ impl Node {
         if arrival.has_reset {
             self.handle_link_reset(sender);
         }
+        self.release_parts();
         if !arrival.is_in_order {
             return Ok(());
         }
@@ -239,8 +240,15 @@ impl Node {
         self.adjacent_epochs.remove_sender(node);
         self.donor.record_link_reset(node);
         self.catch_ups.record_link_reset(node);
-        self.requests.restart_forwarded_requests(node, &mut self.ranges, &mut self.context);
+        self.restart_requests_at_peer(node);
         self.handle_reachability_change(node);
+    }
+
+    /// Starts again the requests and the transactions that wait for `node`, whose answers may never come.
+    pub(super) fn restart_requests_at_peer(&mut self, node: NodeId) {
+        self.requests.restart_forwarded_requests(node, &mut self.ranges, &mut self.context);
+        let (transactions, mut parts) = self.borrow_transactions();
+        transactions.handle_peer_failure(node, &mut parts);
     }
 
     /// Compares epochs with `node` if it is back, for idle ranges too.
@@ -250,11 +258,7 @@ impl Node {
             self.ranges.request_urgent_visits_of_waiting();
             let waiting = self.context.streams.iter_waiting_ranges();
             waiting.for_each(|id| self.ranges.request_urgent_visit(id));
-            return self.requests.restart_forwarded_requests(
-                node,
-                &mut self.ranges,
-                &mut self.context,
-            );
+            return self.restart_requests_at_peer(node);
         }
         self.ranges.record_peer_return(node);
     }

@@ -165,6 +165,11 @@ impl Node {
         (transactions, NodeParts { ranges, requests, context })
     }
 
+    fn release_parts(&mut self) {
+        let (transactions, mut parts) = self.borrow_transactions();
+        transactions.release_parts(&mut parts);
+    }
+
     fn advance_transactions(&mut self) {
         let (transactions, mut parts) = self.borrow_transactions();
         transactions.advance(&mut parts);
@@ -177,6 +182,7 @@ impl Node {
             self.context.links.discount_own_pause(elapsed_us - TICK_US, now.monotonic_us);
         }
         self.context.advance_time(elapsed_us, now.wall_ms);
+        self.release_parts();
     }
 
     /// Takes the measurements of the cycle that has just ended.
@@ -223,7 +229,9 @@ impl Node {
             .min(self.next_lane_end_us)
             .min(self.transactions.get_next_deadline_us(&self.context))
             .min(self.donor.get_next_deadline_us());
-        let has_outputs = self.executor.needs_flush() || self.context.outbox.has_outputs();
+        let has_outputs = self.executor.needs_flush()
+            || self.requests.has_new_transactions()
+            || self.context.outbox.has_outputs();
         if self.has_new_sync || has_outputs { 0 } else { deadline_us }
     }
 
@@ -265,6 +273,7 @@ impl Node {
     fn run_polls(&mut self) {
         self.has_new_sync = false;
         self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
+        self.release_parts();
         self.detect_failures();
         if self.context.get_time_us() >= self.next_tick_us {
             self.run_tick();

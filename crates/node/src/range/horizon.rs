@@ -194,9 +194,18 @@ impl Range {
     /// Returns whether `request` must be refused, because it may repeat a write whose record a removal of cluster version 2 has deleted.
     pub fn needs_removal_trace(&self, request: &Request) -> bool {
         self.data.has_incomplete_trace
-            && self.data.durable.state.find_store().is_some_and(|store| {
-                request.has_command(|command| store.needs_complete_trace(command))
-            })
+            && request.has_command(|command| self.needs_removal_trace_for(command))
+    }
+
+    /// Like [`Self::needs_removal_trace`], for one command.
+    pub fn needs_removal_trace_for(&self, command: &epochkv_kv::Command) -> bool {
+        self.data.has_incomplete_trace
+            && self
+                .data
+                .durable
+                .state
+                .find_store()
+                .is_some_and(|store| store.needs_complete_trace(command))
     }
 
     /// Proposes the trace that a removal of cluster version 2 did not leave. Returns whether the range still lacks a part of it.

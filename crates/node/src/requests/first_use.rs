@@ -55,16 +55,24 @@ impl PendingRequest {
 
     /// Returns whether `range` may have executed an earlier attempt and removed its record.
     pub(super) fn may_have_lost_record(&self, range: &Range) -> bool {
-        let Some(key) = self.request.find_written_key() else { return false };
         self.is_below_stamp_floor(range)
-            && range.data.durable.state.find_store().is_some_and(|store| {
-                store.has_removed_permanent_ids(key)
-                    && self.request.has_command(|command| {
-                        is_permanent_id(&command.request_id)
-                            && store.find_result(command, 0).is_none()
-                    })
-            })
+            && self
+                .request
+                .has_command(|command| may_have_lost_record(self.first_use_s, command, range))
     }
+}
+
+/// Like [`PendingRequest::may_have_lost_record`], for one `command` of a request with `first_use_s`.
+pub(super) fn may_have_lost_record(
+    first_use_s: Option<u32>,
+    command: &Command,
+    range: &Range,
+) -> bool {
+    first_use_s.is_some_and(|first_use_s| first_use_s < range.data.stamp_floor_s)
+        && is_permanent_id(&command.request_id)
+        && range.data.durable.state.find_store().is_some_and(|store| {
+            store.has_removed_permanent_ids(&command.key) && store.find_result(command, 0).is_none()
+        })
 }
 
 impl RequestRouter {
@@ -87,7 +95,10 @@ impl RequestRouter {
                 let message = PeerMessage::RejectFirstUse { request_number, stamp_floor_s };
                 reply_to_boot(node, boot, &message, Release::Immediately, &mut context.links);
             }
-            Caller::Client { .. } | Caller::Internal => {
+            Caller::Client { .. }
+            | Caller::Internal
+            | Caller::Lookup { .. }
+            | Caller::Component { .. } => {
                 pending.first_use_s = pending.first_use_s.max(Some(stamp_floor_s));
                 pending.tried.pop();
                 self.route_request(request_number, pending, ranges, context);

@@ -1,6 +1,8 @@
 //! The answer to a write whose request ID was generated with a time that the key's range does not share.
 
-use epochkv_kv::{GENERATED_LIFETIME_S, WriteStatus, find_embedded_time, get_request_expiry_s};
+use epochkv_kv::{
+    GENERATED_LIFETIME_S, TransactionStatus, WriteStatus, find_embedded_time, get_request_expiry_s,
+};
 
 use super::{Caller, PendingRequest};
 use crate::context::NodeContext;
@@ -12,23 +14,22 @@ const MAX_SUBMISSION_DELAY_US: u64 = 1_000_000;
 const MAX_ID_AGE_S: u64 = 2;
 
 fn is_expired(response: &Response) -> bool {
-    response
-        .get_write_results()
-        .last()
-        .is_some_and(|result| result.status == WriteStatus::IdExpired)
+    match response {
+        Response::Transaction(result) => result.status == TransactionStatus::IdExpired,
+        _ => (response.get_write_results().last())
+            .is_some_and(|result| result.status == WriteStatus::IdExpired),
+    }
 }
 
 impl PendingRequest {
     fn find_expiry_s(&self) -> Option<u32> {
-        let Request::Write(command) = &self.request else { return None };
-        get_request_expiry_s(&command.request_id)
+        get_request_expiry_s(self.request.find_request_id()?)
     }
 
     /// Like [`Self::find_expiry_s`], also for an ID that was generated from a clock beyond 2106.
     fn find_unbounded_expiry_s(&self) -> Option<u64> {
-        let Request::Write(command) = &self.request else { return None };
         self.find_expiry_s().map(u64::from).or_else(|| {
-            let (unix_ms, _) = find_embedded_time(&command.request_id)?;
+            let (unix_ms, _) = find_embedded_time(self.request.find_request_id()?)?;
             Some(unix_ms / 1000 + u64::from(GENERATED_LIFETIME_S))
                 .filter(|&expiry_s| expiry_s >= u32::MAX.into())
         })
@@ -36,16 +37,22 @@ impl PendingRequest {
 
     /// Returns whether the time of the request's ID is invalid by this node's present time.
     fn has_invalid_time(&self, context: &NodeContext) -> bool {
-        let Request::Write(command) = &self.request else { return false };
-        command.validate_arguments().is_ok()
-            && command.validate_times(context.get_wall_ms()).is_err()
+        let validity = match &self.request {
+            Request::Write(command) => command.validate_arguments(),
+            Request::Transaction(transaction) => transaction.validate_arguments(),
+            _ => return false,
+        };
+        validity.is_ok()
+            && self
+                .request
+                .has_command(|command| command.validate_times(context.get_wall_ms()).is_err())
     }
 
     /// Returns whether the time of the request's ID precedes the end of a future expired interval that the announced time
     /// has already skipped. `announced_offset_ms` reflects a new interval only from the next tick on.
     fn has_avoided_time(&self, context: &NodeContext) -> bool {
-        let Request::Write(command) = &self.request else { return false };
-        let Some((id_time_ms, _)) = find_embedded_time(&command.request_id) else { return false };
+        let id_time = self.request.find_request_id().and_then(|id| find_embedded_time(id));
+        let Some((id_time_ms, _)) = id_time else { return false };
         let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
         let Some(offset_ms) = clock.announced_offset_ms else { return false };
         let announced_ms = (now_us / 1000).saturating_add_signed(offset_ms);

@@ -9,6 +9,7 @@ mod responses;
 mod retries;
 mod routing;
 mod submission;
+mod transactions;
 
 use std::collections::VecDeque;
 
@@ -19,6 +20,8 @@ use smallvec::SmallVec;
 use self::configuration_entries::ConfigurationEntries;
 use self::pending::PendingTable;
 use self::redirecting_peers::RedirectingPeers;
+pub(crate) use self::routing::get_attempt_timeout_us;
+pub(crate) use self::transactions::{InternalResponse, limit_result, refuse_large_result};
 use crate::admission::{Admission, Cycle, Intake, PendingLoad};
 use crate::context::NodeContext;
 use crate::format::RelayPath;
@@ -45,6 +48,11 @@ pub(crate) enum Caller {
     },
     /// This node's own use of the configuration log.
     Internal,
+    /// The origin of a transaction, for a [`Request::FindResult`].
+    Lookup { token: u64 },
+    /// Another part of this node. It is admitted like a client.
+    #[allow(dead_code, reason = "expiry will use it")]
+    Component { token: u64 },
 }
 
 impl Caller {
@@ -52,7 +60,7 @@ impl Caller {
         match self {
             Self::Client { client, .. } => Some(Recipient::Client(client)),
             Self::Peer { node, .. } => Some(Recipient::Peer(node)),
-            Self::Internal => None,
+            Self::Internal | Self::Lookup { .. } | Self::Component { .. } => None,
         }
     }
 }
@@ -66,6 +74,8 @@ enum Location {
     Local(RangeId),
     /// It was sent to this replica, or to this relay.
     Forwarded(NodeId),
+    /// It is a transaction on several keys, whose attempts the origin runs.
+    Origin,
 }
 
 #[derive(Debug)]
@@ -104,6 +114,10 @@ pub(crate) struct RequestRouter {
     finished_commands: Vec<(ConfigCommand, bool)>,
     /// The response to the node's own query. At most one is in flight.
     query_response: Option<Response>,
+    /// The requests in [`Location::Origin`] that the origin has not taken yet.
+    new_transactions: Vec<u64>,
+    lookup_responses: Vec<InternalResponse>,
+    component_responses: Vec<InternalResponse>,
 }
 
 impl RequestRouter {
@@ -164,7 +178,7 @@ impl RequestRouter {
         let old = requests.take_while(move |pending| pending.arrived_at_us < arrived_before_us);
         old.filter_map(|pending| match pending.location {
             Location::Local(id) => Some(id),
-            Location::Queued | Location::Forwarded(_) => None,
+            Location::Queued | Location::Forwarded(_) | Location::Origin => None,
         })
     }
 

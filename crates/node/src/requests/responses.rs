@@ -3,13 +3,13 @@
 use epochkv_consensus::{BootId, NodeId, Release};
 use epochkv_kv::{Operation, WriteStatus};
 
-use super::{Caller, PendingRequest, RequestRouter};
+use super::{Caller, InternalResponse, PendingRequest, RequestRouter};
 use crate::context::NodeContext;
 use crate::format::PeerMessage;
 use crate::memory::Recipient;
 use crate::network::Links;
 use crate::state_machine::Outcome;
-use crate::{Channel, Request, Response, SMALL_PAYLOAD_BYTES};
+use crate::{Channel, Refusal, Request, Response, SMALL_PAYLOAD_BYTES};
 
 impl RequestRouter {
     /// Answers the request `request_number` and returns its latency, unless it has been answered.
@@ -54,6 +54,7 @@ impl RequestRouter {
         release: Release,
         context: &mut NodeContext,
     ) {
+        let response = pending.convert_part_result(response);
         let response =
             pending.replace_clock_error(pending.replace_uncertain_expiry(response), context);
         let is_uncertain = pending.open_attempt_count > 0 && pending.request.has_effect();
@@ -64,7 +65,12 @@ impl RequestRouter {
         } else {
             response
         };
-        let response = self.limit_response(pending.caller, response, context);
+        let response = match self.limit_response(pending.caller, response, context) {
+            Response::Unknown if !pending.request.has_effect() => {
+                Response::Refused(Refusal::Overloaded)
+            }
+            response => response,
+        };
         match pending.caller {
             Caller::Client { call_id, .. } => {
                 context.outbox.push_response(call_id, response, release)
@@ -77,6 +83,12 @@ impl RequestRouter {
                     release,
                     &mut context.links,
                 );
+            }
+            Caller::Lookup { token } => {
+                self.lookup_responses.push(InternalResponse { token, response, release })
+            }
+            Caller::Component { token } => {
+                self.component_responses.push(InternalResponse { token, response, release })
             }
             Caller::Internal => {
                 if let Request::Configure(command) = pending.request {

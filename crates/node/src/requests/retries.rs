@@ -110,7 +110,7 @@ fn is_stalled(
         _ if context.get_time_us() <= pending.moved_at_us + get_attempt_timeout_us(context) => {
             false
         }
-        Location::Queued => false,
+        Location::Queued | Location::Origin => false,
         Location::Local(id) => ranges.find(id).is_none_or(|range| {
             !range.is_serving() && !range.is_switching_for_copy(request_number)
         }),

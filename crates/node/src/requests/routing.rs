@@ -26,7 +26,7 @@ use crate::{Refusal, Request, Response};
 /// How long a request waits for the local replica's switch, or for a silent node, before it tries another replica.
 const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
 
-pub(super) fn get_attempt_timeout_us(context: &NodeContext) -> u64 {
+pub(crate) fn get_attempt_timeout_us(context: &NodeContext) -> u64 {
     context.backoff.scale_duration(ATTEMPT_TIMEOUT_US)
 }
 
@@ -38,6 +38,7 @@ fn find_routing_key(request: &Request) -> Option<&[u8]> {
         Request::Batch(batch) => Some(&batch.key),
         Request::Hold(hold) => Some(&hold.key),
         Request::Transaction(transaction) => Some(&transaction.operations[0].key),
+        Request::FindResult(query) => Some(&query.resolve.key),
         Request::Scan(scan) => Some(&scan.start),
         Request::Configure(_) | Request::Query(_) | Request::Copy(_) => None,
     }
@@ -161,7 +162,12 @@ impl RequestRouter {
         match admission {
             Ok(()) => {
                 let request_number = self.pending.take_request_number();
-                self.route_request(request_number, pending, ranges, context);
+                match &pending.request {
+                    Request::Transaction(transaction) if !transaction.has_one_key() => {
+                        self.queue_transaction(request_number, pending)
+                    }
+                    _ => self.route_request(request_number, pending, ranges, context),
+                }
             }
             Err(refusal) => self.refuse_request(pending, refusal, context),
         }

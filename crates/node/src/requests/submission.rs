@@ -1,18 +1,19 @@
 //! Refuses invalid requests and overload before anything is proposed, and submits the rest to the local replica.
 
 use epochkv_kv::{
-    Command, Operation, RemovalStep, RestoredRecord, WriteStatus, get_request_expiry_s,
+    Command, Operation, Part, RemovalStep, RestoredRecord, WriteStatus, get_request_expiry_s,
     is_permanent_id,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::transactions::refuse_if_exhausted;
 use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::VersionedContent;
 use crate::memory::Fullness;
 use crate::range::Range;
-use crate::state_machine::{encode_batch, encode_write};
+use crate::state_machine::{encode_batch, encode_part, encode_write};
 use crate::{Refusal, Request, Response};
 
 const FENCED_KEY_MESSAGE: &str = "records of permanent request IDs on this key may be lost, so an earlier write with this \
@@ -33,6 +34,7 @@ impl RequestRouter {
             Request::Hold(_) => {
                 return Err(Refusal::Invalid("a request on a hold cannot be forwarded".into()));
             }
+            Request::FindResult(query) => query.resolve.validate_arguments(),
             Request::Get(key) => epochkv_kv::validate_key(key),
             Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
             Request::Copy(_) => Ok(()),
@@ -87,9 +89,20 @@ impl RequestRouter {
                 self.check_writes(range, &pending.request, context)?;
                 self.propose_request(range, request_number, pending, context);
             }
-            Request::Transaction(_) => {
-                return Err(Refusal::Invalid("this build executes no transactions yet".into()));
+            Request::Transaction(transaction) => {
+                let part = transaction.create_only_part();
+                match self.check_part(range, &part, context) {
+                    Ok(()) => self.propose_request(range, request_number, pending, context),
+                    Err(refusal @ (Refusal::Full(_) | Refusal::Invalid(_)))
+                        if !part.is_read_part() =>
+                    {
+                        pending.deferred_refusal = Some(Box::new(refusal));
+                        return read(range, Some(xxh3_64(&part.key)), context);
+                    }
+                    Err(refusal) => return Err(refusal),
+                }
             }
+            Request::FindResult(query) => read(range, Some(xxh3_64(&query.resolve.key)), context)?,
             Request::Hold(_) => {
                 unreachable!("the router admits only the steps of a request on a hold")
             }
@@ -152,27 +165,25 @@ impl RequestRouter {
         }
     }
 
-    /// Like [`Self::check_write`], for a write or a batch.
+    /// Like [`Self::check_write`], for a write, a batch or a transaction on one key.
     fn check_writes(
         &self,
         range: &Range,
         request: &Request,
         context: &NodeContext,
     ) -> Result<(), Refusal> {
-        // Each delete of a batch would count as freeing the same value.
-        if matches!(request, Request::Batch(_))
-            && let Some(fullest @ (Fullness::Exhausted, _)) = range.find_fullest_member(context)
-        {
-            let (own_id, settings) = (context.get_own_id(), context.get_settings());
-            return Err(Refusal::Full(
-                context.get_capacity().format_reason(fullest, own_id, settings),
-            ));
+        match request {
+            Request::Batch(_) => refuse_if_exhausted(range, context)?,
+            Request::Transaction(transaction) => {
+                return self.check_part(range, &transaction.create_only_part(), context);
+            }
+            _ => {}
         }
         request.check_commands(|command| self.check_write(range, command, context))
     }
 
     /// Checks what can differ between the attempts of `command`.
-    fn check_write(
+    pub(super) fn check_write(
         &self,
         range: &Range,
         command: &Command,
@@ -244,6 +255,9 @@ impl RequestRouter {
                 context.get_capacity().is_any_exhausted(),
             ),
             Request::Batch(batch) => budget.compute_batch_charge(batch, find_store),
+            Request::Transaction(transaction) => {
+                budget.compute_part_charge(&transaction.create_only_part(), find_store)
+            }
             _ => return true,
         };
         let log_bytes = range.replica.get_log().get_payload_bytes();
@@ -327,7 +341,7 @@ pub(super) fn has_command_time(request: &Request, context: &NodeContext) -> bool
     !request.has_command(|command| !has_time_for(command, context))
 }
 
-fn has_time_for(command: &Command, context: &NodeContext) -> bool {
+pub(super) fn has_time_for(command: &Command, context: &NodeContext) -> bool {
     let (clock, now_us) = (context.get_wall_clock(), context.get_time_us());
     // Only a confirmed time may refuse a command as being in the future, because clients do not retry that refusal.
     if let Some(times_ms) = clock.find_unconfirmed_times_ms(context.get_wall_ms(), now_us)
@@ -342,13 +356,15 @@ fn has_time_for(command: &Command, context: &NodeContext) -> bool {
     })
 }
 
-/// Returns the key hash and the payload of a write or a batch.
+/// Returns the Unix seconds of a command whose ID has a lifetime, and of any command of a request that `has_permanent_id`.
 ///
 /// A command's time expires an ID with a lifetime, so it must not be ahead. It is the start of a permanent ID's age, so
 /// there it must not be behind.
-fn encode_payload(pending: &PendingRequest, context: &mut NodeContext) -> (u64, bytes::Bytes) {
-    let has_permanent_id =
-        pending.request.has_command(|command| is_permanent_id(&command.request_id));
+fn compute_command_times(
+    has_permanent_id: bool,
+    first_use_s: Option<u32>,
+    context: &mut NodeContext,
+) -> (u32, u32) {
     if has_permanent_id {
         context.record_stamp();
     }
@@ -358,7 +374,29 @@ fn encode_payload(pending: &PendingRequest, context: &mut NodeContext) -> (u64, 
         Some(latest_time_s) if has_permanent_id => latest_time_s,
         _ => time_s,
     };
-    let permanent_time_s = permanent_time_s.max(pending.first_use_s.unwrap_or(0));
+    (time_s, permanent_time_s.max(first_use_s.unwrap_or(0)))
+}
+
+/// Returns the key hash and the payload of a part.
+pub(super) fn encode_part_payload(
+    part: &Part,
+    first_use_s: Option<u32>,
+    context: &mut NodeContext,
+) -> (u64, bytes::Bytes) {
+    let has_permanent_id = !part.is_read_part() && is_permanent_id(&part.request_id);
+    let (_, time_s) = compute_command_times(has_permanent_id, first_use_s, context);
+    (xxh3_64(&part.key), encode_part(part, time_s))
+}
+
+/// Returns the key hash and the payload of a write, a batch or a transaction on one key.
+fn encode_payload(pending: &PendingRequest, context: &mut NodeContext) -> (u64, bytes::Bytes) {
+    if let Request::Transaction(transaction) = &pending.request {
+        return encode_part_payload(&transaction.create_only_part(), pending.first_use_s, context);
+    }
+    let has_permanent_id =
+        pending.request.has_command(|command| is_permanent_id(&command.request_id));
+    let (time_s, permanent_time_s) =
+        compute_command_times(has_permanent_id, pending.first_use_s, context);
     match &pending.request {
         Request::Write(command) => (xxh3_64(&command.key), encode_write(command, permanent_time_s)),
         Request::Batch(batch) => {

@@ -2,16 +2,22 @@
 //!
 //! | File | Job |
 //! |---|---|
+//! | `origin` | The attempts of the transactions that this node has taken; see `docs/internals/transactions.md` |
+//! | `proposer` | The parts that wait for their stamps |
 //! | `views` | The votes, the answers and the settlement of the queues at voting replicas |
 //! | `snapshots` | The pause of draining |
 //! | `transport` | Batched, lossy delivery to any node |
 
+mod origin;
+mod proposer;
 mod snapshots;
 mod transport;
 mod views;
 
 use epochkv_consensus::NodeId;
 
+use self::origin::{Origin, VoidPart};
+use self::proposer::Proposer;
 use self::views::Views;
 use crate::context::NodeContext;
 use crate::encoding::decode_next;
@@ -29,6 +35,8 @@ pub(crate) struct NodeParts<'a> {
 /// The volatile state of transactions on this node.
 #[derive(Debug, Default)]
 pub(crate) struct Transactions {
+    origin: Origin,
+    proposer: Proposer,
     views: Views,
     pub drain_pause: snapshots::DrainPause,
 }
@@ -66,7 +74,26 @@ impl Transactions {
         parts: &mut NodeParts,
     ) {
         match message {
-            TransactionMessage::Report(_) => {}
+            TransactionMessage::Report(report) => self.origin.handle_report(report, parts),
+            TransactionMessage::Submit(submission) => {
+                self.proposer.hold_part(submission, parts.context)
+            }
+            TransactionMessage::Refusal { attempt, part_index, refusal } => announce_void(
+                self.origin.handle_refusal(attempt, part_index, refusal, parts),
+                parts,
+            ),
+            TransactionMessage::ArrivalDelay { delay_us } => {
+                self.origin.handle_arrival_delay(source, delay_us)
+            }
+            TransactionMessage::QueryProposers { key } => {
+                proposer::answer_proposer_query(source, key, parts)
+            }
+            TransactionMessage::Proposers { key, nodes } => {
+                self.origin.handle_proposers(&key, &nodes, parts)
+            }
+            TransactionMessage::Dropped { attempt, key } => {
+                self.origin.handle_lost_part(attempt, &key, parts)
+            }
             TransactionMessage::Vote { attempt, part_index, vote } => {
                 self.views.handle_vote(attempt, part_index, vote, parts.context.get_time_us())
             }
@@ -74,17 +101,35 @@ impl Transactions {
                 self.views.handle_logged_outcome(attempt, part_index, outcome)
             }
             TransactionMessage::Inquiry { attempt, part_index, key } => {
+                if source == attempt.origin_node {
+                    proposer::report_dropped_part(attempt, &key, parts);
+                }
                 self.views.handle_inquiry(source, (attempt, part_index), key, parts)
             }
             TransactionMessage::Status { attempt, part_index, key, status } => {
+                announce_void(self.origin.handle_status(attempt, &key, status, parts), parts);
                 self.views.handle_status(source, (attempt, part_index), (key, status), parts)
             }
             TransactionMessage::Fence { attempt, key } => self.views.handle_fence(attempt, key),
         }
     }
 
+    /// Proposes the held parts that are due. It must follow each advance of the protocol clock, because the promise and the
+    /// stamps of other commands stay behind until then.
+    #[inline]
+    pub fn release_parts(&mut self, parts: &mut NodeParts) {
+        self.proposer.release_parts(parts);
+    }
+
+    /// Handles the failure of `node`, or the loss of messages from and to it.
+    pub fn handle_peer_failure(&mut self, node: NodeId, parts: &mut NodeParts) {
+        self.origin.handle_peer_failure(node, parts);
+    }
+
     /// Runs at each tick, ahead of the polls.
     pub fn handle_tick(&mut self, parts: &mut NodeParts) {
+        self.origin.handle_tick(parts);
+        self.proposer.handle_tick(parts.context);
         self.views.handle_tick(!self.drain_pause.is_active(parts.context.get_time_us()), parts);
     }
 
@@ -92,9 +137,11 @@ impl Transactions {
     pub fn advance(&mut self, parts: &mut NodeParts) {
         let own_id = parts.context.get_own_id();
         self.views.advance(parts);
+        self.origin.advance(parts);
         while let Some(messages) = parts.context.transaction_buffers.take_messages(own_id) {
             self.handle_messages(own_id, &messages, parts).expect("own messages are valid");
             self.views.advance(parts);
+            self.origin.advance(parts);
         }
         transport::send_batches(parts.context);
     }
@@ -102,11 +149,27 @@ impl Transactions {
     /// Returns the monotonic time by which the next flush is needed.
     pub fn get_next_deadline_us(&self, context: &NodeContext) -> u64 {
         let has_work = !context.transaction_buffers.is_empty() || self.views.needs_flush(context);
-        if has_work { 0 } else { u64::MAX }
+        if has_work {
+            0
+        } else {
+            self.origin.get_next_deadline_us().min(self.proposer.get_next_deadline_us(context))
+        }
     }
 
     /// Returns the count of each kind of item that an idle node does not have.
     pub fn count_items(&self) -> Vec<(&'static str, usize)> {
-        self.views.count_items().into()
+        let counts = [
+            ("origin_transactions", self.origin.get_count()),
+            ("held_parts", self.proposer.get_held_count()),
+        ];
+        self.views.count_items().into_iter().chain(counts).collect()
+    }
+}
+
+/// Lets the other parts of an attempt pass without waiting for an inquiry.
+fn announce_void(part: Option<VoidPart>, parts: &mut NodeParts) {
+    if let Some(VoidPart { attempt, part_index, keys }) = part {
+        let other_keys = (0..).zip(&keys).filter(|&(index, _)| index != part_index);
+        Views::announce_void(attempt, part_index, other_keys.map(|(_, key)| &key[..]), parts);
     }
 }

@@ -200,7 +200,6 @@ impl Views {
     }
 
     /// Tells the replicas of `keys` that the part `part_index` of `attempt` will never be proposed.
-    #[allow(dead_code, reason = "the origin will use it")]
     pub fn announce_void<'a>(
         attempt: Attempt,
         part_index: u8,

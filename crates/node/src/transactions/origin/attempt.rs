@@ -1,0 +1,167 @@
+//! What an origin has heard about the parts of one attempt, and what follows from that.
+
+use epochkv_consensus::{NodeId, Timestamp};
+use epochkv_kv::{PartAnswer, TransactionStatus, WriteResult, WriteStatus};
+
+use crate::Refusal;
+use crate::format::PartStatus;
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum PartProgress {
+    Sent,
+    Yes,
+    /// A no vote from beyond the cursor.
+    No,
+    /// The result of a read part, or that of a fresh part if the others vote yes.
+    Evaluated(WriteResult),
+    /// The request ID is used on the key, and its record follows.
+    UsedId,
+    /// The answer for the used request ID.
+    Stored(WriteResult),
+    /// The proposer has refused the part for good, and a read looks for the record of an earlier attempt.
+    LookingUp,
+    /// That read has found none.
+    Refused(Box<Refusal>),
+    /// The part is void, and says nothing about the request ID.
+    Void,
+}
+
+#[derive(Debug)]
+pub(super) struct PartState {
+    pub proposer: NodeId,
+    pub progress: PartProgress,
+    /// Whether `Evaluated` follows a vote.
+    pub returns_values: bool,
+    /// The stamp's monotonic time, or when a replica last said that the part is queued.
+    pub confirmed_at_us: u64,
+}
+
+/// What the origin does about an attempt.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Wait,
+    /// The attempt is void, and only another one can give the answer.
+    Retry,
+    Answer(TransactionStatus),
+    Refuse(Refusal),
+}
+
+#[derive(Debug)]
+pub(super) struct AttemptState {
+    pub stamp: Timestamp,
+    pub lead_us: u32,
+    /// In key order.
+    pub parts: Vec<PartState>,
+    /// The monotonic time of `stamp`.
+    pub due_at_us: u64,
+    pub inquiry_count: usize,
+}
+
+impl PartState {
+    /// Takes a report. Reports of several replicas arrive in any order, so none replaces a more complete one.
+    pub fn record_status(&mut self, status: PartStatus) {
+        use PartProgress::{Evaluated, No, Sent, Stored, UsedId, Void, Yes};
+        self.progress = match (&self.progress, status) {
+            (Sent, PartStatus::Yes) => Yes,
+            (Sent, PartStatus::No { .. }) => No,
+            (Sent | Yes | No, PartStatus::Evaluated(result)) => Evaluated(result),
+            (Sent, PartStatus::UsedId) => UsedId,
+            (Sent | UsedId, PartStatus::Stored(result)) => Stored(result),
+            (Sent, PartStatus::Rejected { .. }) => Void,
+            _ => return,
+        };
+    }
+
+    /// Returns whether the part has voted yes or no, which shows that its request ID is fresh.
+    pub fn is_fresh(&self) -> bool {
+        matches!(self.progress, PartProgress::Yes | PartProgress::No | PartProgress::Evaluated(_))
+    }
+
+    fn is_void(&self) -> bool {
+        !self.is_fresh() && self.progress != PartProgress::Sent
+    }
+
+    fn find_stored(&self) -> Option<&WriteResult> {
+        match &self.progress {
+            PartProgress::Stored(result) => Some(result),
+            _ => None,
+        }
+    }
+
+    /// Returns the size of the encoded results.
+    pub fn get_result_size(&self) -> usize {
+        match &self.progress {
+            PartProgress::Evaluated(result) | PartProgress::Stored(result) => {
+                result.previous_value.as_ref().map_or(0, |value| value.len())
+            }
+            _ => 0,
+        }
+    }
+}
+
+impl AttemptState {
+    /// Returns whether the attempt is known to have no effect.
+    pub fn is_void(&self) -> bool {
+        self.parts.iter().any(PartState::is_void)
+    }
+
+    /// Returns whether the answer needs a further report on the part at `index`.
+    pub fn awaits_part(&self, index: usize, has_exact_results: bool) -> bool {
+        let part = &self.parts[index];
+        match part.progress {
+            PartProgress::Sent | PartProgress::UsedId | PartProgress::LookingUp => true,
+            PartProgress::Yes => has_exact_results && !self.is_void(),
+            PartProgress::No => part.returns_values && !self.is_void(),
+            _ => false,
+        }
+    }
+
+    pub fn decide_verdict(&self, has_exact_results: bool) -> Verdict {
+        let iter_stored = || self.parts.iter().filter_map(PartState::find_stored);
+        // An operator may have removed the records of the other keys, so one record outweighs what they say.
+        let recorded = iter_stored().find(|result| result.is_part_result());
+        let final_status = recorded
+            .or_else(|| iter_stored().find(|result| result.status != WriteStatus::IdExpired));
+        let status = final_status.map(|result| TransactionStatus::from_part_status(result.status));
+        let needs_results =
+            recorded.is_some() && (has_exact_results || status == Some(TransactionStatus::Aborted));
+        if let Some(status) = status.filter(|_| !needs_results) {
+            return Verdict::Answer(status);
+        }
+        if self.parts.iter().any(|part| part.progress == PartProgress::Void) {
+            return Verdict::Retry;
+        }
+        if (0..self.parts.len()).any(|index| self.awaits_part(index, has_exact_results)) {
+            return Verdict::Wait;
+        }
+        if let Some(status) = status.or(iter_stored().next().map(|_| TransactionStatus::IdExpired))
+        {
+            return Verdict::Answer(status);
+        }
+        let mut status = TransactionStatus::Applied;
+        for part in &self.parts {
+            match &part.progress {
+                PartProgress::Refused(refusal) => return Verdict::Refuse((**refusal).clone()),
+                PartProgress::No => status = TransactionStatus::Aborted,
+                PartProgress::Evaluated(result) if result.status != WriteStatus::Applied => {
+                    status = TransactionStatus::Aborted
+                }
+                _ => {}
+            }
+        }
+        Verdict::Answer(status)
+    }
+
+    /// Iterates over what each part contributes to the result. The evaluations in a void attempt have no effect.
+    pub fn into_answers(self) -> impl Iterator<Item = PartAnswer> {
+        let is_void = self.is_void();
+        self.parts.into_iter().map(move |part| match part.progress {
+            PartProgress::Stored(result) => PartAnswer::Result(result),
+            _ if is_void => PartAnswer::Missing,
+            PartProgress::Evaluated(result) => PartAnswer::Result(result),
+            PartProgress::Yes => PartAnswer::Succeeded,
+            PartProgress::No => PartAnswer::FailedEarly,
+            _ => PartAnswer::Missing,
+        })
+    }
+}

@@ -1,0 +1,354 @@
+//! Runs the attempts of the transactions on several keys that this node has taken. It keeps nothing durable.
+//!
+//! An attempt sends each part exactly once. Another attempt is always safe, because it has the same request ID and a
+//! higher stamp. So only latency depends on when the origin starts one.
+//!
+//! | File | Job |
+//! |---|---|
+//! | `attempt` | The reports of one attempt, and the verdict |
+//! | `reports` | The messages about attempts |
+//! | `recovery` | Overdue parts and failed proposers |
+//! | `proposers` | The proposer of each range, and the wait for an unavailable one |
+//! | `lead` | The distance between the clock and a stamp |
+
+mod attempt;
+mod lead;
+mod proposers;
+mod recovery;
+mod reports;
+
+use bytes::Bytes;
+use epochkv_consensus::{NodeId, Release, Timestamp};
+use epochkv_kv::{Attempt, TransactionStatus};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use self::attempt::{AttemptState, PartProgress, PartState, Verdict};
+use self::lead::LeadTable;
+use self::proposers::{NoProposer, ProposerTable, report_unrouted_key};
+pub(super) use self::reports::VoidPart;
+use super::NodeParts;
+use crate::admission::Admission;
+use crate::context::NodeContext;
+use crate::format::{MAX_LEAD_US, PartSubmission, TransactionMessage};
+use crate::requests::limit_result;
+use crate::{Refusal, Response};
+
+/// Stamps of different regions differ modulo this, so that two lanes have no equal ones. They would execute in the order
+/// of the lanes, and the key would reject the lower attempt.
+const STAMP_MODULUS: u64 = 16;
+
+/// What a transaction does until one of its attempts has a verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// It is in `Origin::ready`, or waits for a range.
+    Starting,
+    /// It starts again at the next tick.
+    Postponed,
+    /// Its last attempt is expected to give the answer.
+    Running,
+}
+
+#[derive(Debug)]
+struct PendingTransaction {
+    request_number: u64,
+    /// Sorted and distinct.
+    keys: Vec<Bytes>,
+    is_read_only: bool,
+    has_exact_results: bool,
+    phase: Phase,
+    /// Those that may still give the answer, in ascending order.
+    attempts: SmallVec<[AttemptState; 1]>,
+    last_stamp: Timestamp,
+    /// The lowest lead of the next attempt, after a late one.
+    min_lead_us: u32,
+    /// Whether a key has reported the request ID as used.
+    has_used_id: bool,
+    /// The size of the results in `attempts`.
+    result_bytes: usize,
+    release: Release,
+}
+
+impl PendingTransaction {
+    fn count_open_attempts(&self) -> u32 {
+        self.attempts.iter().filter(|attempt| !attempt.is_void()).count() as u32
+    }
+
+    /// Tells the router whether a refusal would be definite.
+    fn publish_open_attempts(&self, parts: &mut NodeParts) {
+        let count = self.count_open_attempts() + u32::from(self.has_used_id);
+        parts.requests.set_open_attempt_count(self.request_number, count);
+    }
+
+    fn create_attempt(&self, stamp: Timestamp, context: &NodeContext) -> Attempt {
+        let (origin_node, boot) = (context.get_own_id(), context.get_boot());
+        Attempt { stamp, origin_node, boot, counter: get_counter(self.request_number) }
+    }
+}
+
+/// Returns the [`Attempt::counter`] of the attempts of a request. Their stamps distinguish them.
+fn get_counter(request_number: u64) -> u32 {
+    request_number as u32
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Origin {
+    /// By [`get_counter`].
+    transactions: FxHashMap<u32, PendingTransaction>,
+    /// The request numbers of the transactions that start an attempt in this flush.
+    ready: Vec<u64>,
+    proposers: ProposerTable,
+    leads: LeadTable,
+    /// The sum of [`PendingTransaction::result_bytes`].
+    result_bytes: usize,
+    /// The moving average of the time from a stamp to the answer.
+    mean_latency_us: u64,
+    /// The index of this node's region, with the count of nodes from which it was computed.
+    region_index: (u64, usize),
+}
+
+impl Origin {
+    pub fn get_count(&self) -> usize {
+        self.transactions.len()
+    }
+
+    /// Returns the monotonic time by which [`Self::advance`] must run.
+    #[inline]
+    pub fn get_next_deadline_us(&self) -> u64 {
+        if self.ready.is_empty() { self.proposers.get_next_deadline_us() } else { 0 }
+    }
+
+    /// Starts the attempts that are due. It runs just before their parts leave, so that the stamps need the least lead.
+    pub fn advance(&mut self, parts: &mut NodeParts) {
+        if self.get_next_deadline_us() == u64::MAX && !parts.requests.has_new_transactions() {
+            return;
+        }
+        for response in parts.requests.take_lookup_responses() {
+            self.handle_lookup(response, parts);
+        }
+        for request_number in parts.requests.take_new_transactions() {
+            self.add_transaction(request_number, parts);
+        }
+        let mut proposers = Vec::new();
+        for request_number in std::mem::take(&mut self.ready) {
+            self.start_attempt(request_number, &mut proposers, parts);
+        }
+        self.ready.extend(self.proposers.send_queries(parts));
+        proposers.retain(|&node| node != parts.context.get_own_id());
+        proposers.into_iter().for_each(|node| monitor_proposer(node, parts));
+    }
+
+    fn add_transaction(&mut self, request_number: u64, parts: &NodeParts) {
+        let Some((transaction, _)) = parts.requests.find_transaction(request_number) else {
+            return;
+        };
+        let pending = PendingTransaction {
+            request_number,
+            keys: transaction.list_keys().into_iter().cloned().collect(),
+            is_read_only: transaction.is_read_only(),
+            has_exact_results: transaction.has_exact_results(),
+            phase: Phase::Starting,
+            attempts: SmallVec::new(),
+            last_stamp: Timestamp(0),
+            min_lead_us: 0,
+            has_used_id: false,
+            result_bytes: 0,
+            release: Release::Immediately,
+        };
+        self.transactions.insert(get_counter(request_number), pending);
+        self.ready.push(request_number);
+    }
+
+    /// Sends the parts of a new attempt, unless a key has no proposer. Adds their proposers to `used_proposers`.
+    fn start_attempt(
+        &mut self,
+        request_number: u64,
+        used_proposers: &mut Vec<NodeId>,
+        parts: &mut NodeParts,
+    ) {
+        let counter = get_counter(request_number);
+        let Some((pending, (transaction, first_use_s))) = self
+            .transactions
+            .get_mut(&counter)
+            .zip(parts.requests.find_transaction(request_number))
+        else {
+            return;
+        };
+        let (now_us, context) = (parts.context.get_time_us(), &mut *parts.context);
+        let (mut states, mut lead_us) =
+            (Vec::with_capacity(pending.keys.len()), pending.min_lead_us);
+        for key in &pending.keys {
+            let proposer = match self.proposers.select_proposer(key, parts.ranges, context) {
+                Ok(node) => node,
+                Err(cause) => {
+                    let key = key.clone();
+                    return self.wait_for_proposer(request_number, &key, cause, parts);
+                }
+            };
+            lead_us = lead_us.max(self.leads.get_lead_us(proposer, context)).min(MAX_LEAD_US);
+            states.push(PartState {
+                proposer,
+                progress: PartProgress::Sent,
+                returns_values: false,
+                confirmed_at_us: 0,
+            });
+        }
+        let clock = context.links.get_clock(now_us);
+        let earliest = (clock.0 + u64::from(lead_us)).max(pending.last_stamp.0 + 1);
+        let stamp = Timestamp(earliest.next_multiple_of(STAMP_MODULUS) + self.region_index.0);
+        let (attempt, due_at_us) =
+            (pending.create_attempt(stamp, context), now_us + stamp.0 - clock.0);
+        let stamp_lead_us = (stamp.0 - clock.0).min(MAX_LEAD_US.into()) as u32;
+        for ((part_index, part), state) in
+            (0..).zip(transaction.create_parts(attempt)).zip(&mut states)
+        {
+            (state.returns_values, state.confirmed_at_us) = (part.returns_values, due_at_us);
+            let submission =
+                PartSubmission { part, part_index, lead_us: stamp_lead_us, first_use_s };
+            context
+                .send_transaction_message(state.proposer, &TransactionMessage::Submit(submission));
+            if !used_proposers.contains(&state.proposer) {
+                used_proposers.push(state.proposer);
+            }
+        }
+        (pending.phase, pending.last_stamp) = (Phase::Running, stamp);
+        pending.attempts.push(AttemptState {
+            stamp,
+            lead_us,
+            parts: states,
+            due_at_us,
+            inquiry_count: 0,
+        });
+        pending.publish_open_attempts(parts);
+    }
+
+    fn wait_for_proposer(
+        &mut self,
+        request_number: u64,
+        key: &Bytes,
+        cause: NoProposer,
+        parts: &mut NodeParts,
+    ) {
+        let (counter, now_us) = (get_counter(request_number), parts.context.get_time_us());
+        let NoProposer::Unavailable(range) = cause else {
+            report_unrouted_key(key, parts.context);
+            return self.restart_transaction(counter, Phase::Postponed);
+        };
+        let (outage_us, waiting_count) = self.proposers.measure_wait(range, now_us);
+        let request = parts.requests.find_request(request_number).expect("the request is pending");
+        if Admission::may_wait_for_route(request, outage_us, waiting_count) {
+            self.proposers.add_waiter(range, key, request_number, now_us);
+        } else {
+            parts.context.count_event("refused_without_majority");
+            self.refuse_transaction(counter, Refusal::Unavailable, parts);
+        }
+    }
+
+    /// Puts a transaction that is not starting into `phase`, after which it makes another attempt.
+    fn restart_transaction(&mut self, counter: u32, phase: Phase) {
+        let Some(pending) = self.transactions.get_mut(&counter) else { return };
+        if std::mem::replace(&mut pending.phase, phase) != phase && phase == Phase::Starting {
+            self.ready.push(pending.request_number);
+        }
+    }
+
+    /// Acts on the verdict of the attempt at `index`. If that is the running one and void, `phase` follows.
+    fn conclude_attempt(
+        &mut self,
+        counter: u32,
+        index: usize,
+        phase: Phase,
+        parts: &mut NodeParts,
+    ) {
+        let pending = self.transactions.get_mut(&counter).expect("the attempt was just found");
+        match pending.attempts[index].decide_verdict(pending.has_exact_results) {
+            Verdict::Wait if pending.attempts[index].is_void() => {
+                pending.publish_open_attempts(parts)
+            }
+            Verdict::Wait => {}
+            Verdict::Retry => {
+                let attempt = pending.attempts.remove(index);
+                let size: usize = attempt.parts.iter().map(PartState::get_result_size).sum();
+                pending.result_bytes -= size;
+                self.result_bytes -= size;
+                pending.publish_open_attempts(parts);
+                if pending.phase == Phase::Running && attempt.stamp == pending.last_stamp {
+                    parts.context.count_event("transaction_retry");
+                    self.restart_transaction(counter, phase);
+                }
+            }
+            Verdict::Answer(status) => self.answer_transaction(counter, index, status, parts),
+            Verdict::Refuse(refusal) => self.refuse_transaction(counter, refusal, parts),
+        }
+    }
+
+    fn remove_transaction(&mut self, counter: u32) -> PendingTransaction {
+        let pending = self.transactions.remove(&counter).expect("the transaction is pending");
+        self.result_bytes -= pending.result_bytes;
+        pending
+    }
+
+    /// Answers with `status`, and with the results of the attempt at `index`.
+    fn answer_transaction(
+        &mut self,
+        counter: u32,
+        index: usize,
+        status: TransactionStatus,
+        parts: &mut NodeParts,
+    ) {
+        let mut pending = self.remove_transaction(counter);
+        let Some((transaction, _)) = parts.requests.find_transaction(pending.request_number) else {
+            return;
+        };
+        let attempt = pending.attempts.remove(index);
+        let latency_us = parts.context.get_time_us().saturating_sub(attempt.due_at_us);
+        self.mean_latency_us = (63 * self.mean_latency_us + latency_us) / 64;
+        let response =
+            limit_result(transaction, transaction.create_result(status, attempt.into_answers()));
+        // As for a plain write, the attempt that answers counts as open.
+        parts
+            .requests
+            .set_open_attempt_count(pending.request_number, pending.count_open_attempts() + 1);
+        parts.requests.finish_request(
+            pending.request_number,
+            response,
+            pending.release,
+            parts.context,
+        );
+    }
+
+    /// Answers with `refusal`, or with "unknown" if an attempt may have taken effect.
+    fn refuse_transaction(&mut self, counter: u32, refusal: Refusal, parts: &mut NodeParts) {
+        let pending = self.remove_transaction(counter);
+        pending.publish_open_attempts(parts);
+        let response = Response::Refused(refusal);
+        parts.requests.finish_request(
+            pending.request_number,
+            response,
+            pending.release,
+            parts.context,
+        );
+    }
+
+    fn update_region_index(&mut self, context: &NodeContext) {
+        let directory = context.get_directory();
+        let node_count = directory.iter_nodes().count();
+        if self.region_index.1 != node_count {
+            let regions = directory.iter_nodes().map(|entry| &entry.info.region);
+            let own_region = &context.get_config().info.region;
+            let earlier = std::collections::BTreeSet::from_iter(
+                regions.filter(|&region| region < own_region),
+            );
+            self.region_index = (earlier.len() as u64 % STAMP_MODULUS, node_count);
+        }
+    }
+}
+
+/// Detects the failure or the overload of a `proposer` that has got parts, as the router does for a forwarded request.
+fn monitor_proposer(proposer: NodeId, NodeParts { requests, context, .. }: &mut NodeParts) {
+    let Some(node) = context.select_next_hop(proposer, 0) else { return };
+    requests.record_dependency(node);
+    if context.get_region(node) == context.get_config().info.region {
+        context.links.request_local_echo(node, context.get_time_us());
+    }
+}

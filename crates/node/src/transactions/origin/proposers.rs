@@ -1,0 +1,229 @@
+//! The proposer to which an origin sends the parts of each range.
+//!
+//! A range that has refused a part, or whose proposer has failed, is *unavailable* until a member names its proposers.
+//! Transactions on it wait here without an attempt. So they leave nothing in the queues of their other keys, and a timeout
+//! is a definite refusal.
+
+use bytes::Bytes;
+use epochkv_consensus::{EpochNumber, NodeId, RangeId};
+use rustc_hash::FxHashMap;
+
+use super::NodeParts;
+use crate::context::NodeContext;
+use crate::format::TransactionMessage;
+use crate::range::RangeTable;
+
+/// The time between two queries for the proposers of an unavailable range.
+const QUERY_INTERVAL_US: u64 = 25_000;
+/// Every such query goes to all members, and the others only to the nearest one.
+const QUERIES_PER_BROADCAST: u32 = 4;
+/// How long the proposer of an unused range is kept.
+const RETENTION_US: u64 = 600_000_000;
+
+/// The latest known range of a key.
+struct KeyRoute<'a> {
+    range: RangeId,
+    number: EpochNumber,
+    nodes: &'a [NodeId],
+}
+
+fn find_route<'a>(
+    key: &[u8],
+    ranges: &'a RangeTable,
+    context: &'a NodeContext,
+) -> Option<KeyRoute<'a>> {
+    let local = ranges.find_id_by_key(key).and_then(|id| ranges.find(id)).map(|range| KeyRoute {
+        range: range.data.id,
+        number: range.get_epoch().route_number,
+        nodes: &range.data.nodes,
+    });
+    let route = context.find_route(key);
+    let recorded = route.map(|route| KeyRoute {
+        range: route.range,
+        number: route.number,
+        nodes: &route.nodes,
+    });
+    recorded.into_iter().chain(local).max_by_key(|route| route.number)
+}
+
+fn is_usable(node: NodeId, context: &NodeContext) -> bool {
+    node == context.get_own_id() || context.is_usable_peer(node)
+}
+
+/// Returns the usable `nodes`, the nearest responsive one first.
+fn sort_nodes(nodes: &[NodeId], context: &NodeContext) -> Vec<NodeId> {
+    let mut nodes: Vec<_> =
+        nodes.iter().copied().filter(|&node| is_usable(node, context)).collect();
+    nodes.sort_by_cached_key(|&node| {
+        (context.links.is_unresponsive(node), context.get_distance(node))
+    });
+    nodes
+}
+
+/// Returns the usable members of the range of `key`, nearest first.
+pub(super) fn list_members(key: &[u8], ranges: &RangeTable, context: &NodeContext) -> Vec<NodeId> {
+    find_route(key, ranges, context).map_or(Vec::new(), |route| sort_nodes(route.nodes, context))
+}
+
+#[derive(Debug)]
+struct RangeProposer {
+    route_number: EpochNumber,
+    /// `None` while the range is unavailable.
+    node: Option<NodeId>,
+    used_at_us: u64,
+}
+
+/// The transactions that wait for an unavailable range.
+#[derive(Debug)]
+struct Waiters {
+    /// A key of the range.
+    key: Bytes,
+    request_numbers: Vec<u64>,
+    started_at_us: u64,
+    next_query_us: u64,
+    query_count: u32,
+}
+
+/// Why a key has no proposer.
+pub(super) enum NoProposer {
+    Unrouted,
+    Unavailable(RangeId),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct ProposerTable {
+    proposers: FxHashMap<RangeId, RangeProposer>,
+    waiters: FxHashMap<RangeId, Waiters>,
+    next_sweep_us: u64,
+}
+
+impl ProposerTable {
+    pub fn select_proposer(
+        &mut self,
+        key: &[u8],
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) -> Result<NodeId, NoProposer> {
+        let route = find_route(key, ranges, context).ok_or(NoProposer::Unrouted)?;
+        let create_entry = || RangeProposer {
+            route_number: route.number,
+            node: sort_nodes(route.nodes, context).first().copied(),
+            used_at_us: 0,
+        };
+        let entry = self.proposers.entry(route.range).or_insert_with(create_entry);
+        if entry.route_number != route.number {
+            *entry = create_entry();
+        }
+        entry.used_at_us = context.get_time_us();
+        entry.node.take_if(|node| !is_usable(*node, context));
+        entry.node.ok_or(NoProposer::Unavailable(route.range))
+    }
+
+    /// Makes the range of `key` unavailable, unless it has got another proposer than `node`.
+    pub fn record_refusal(&mut self, key: &[u8], node: NodeId, parts: &NodeParts) {
+        let route = find_route(key, parts.ranges, parts.context);
+        if let Some(entry) = route.and_then(|route| self.proposers.get_mut(&route.range)) {
+            entry.node.take_if(|proposer| *proposer == node);
+        }
+    }
+
+    /// Makes the ranges unavailable whose proposer is `node`.
+    pub fn record_failure(&mut self, node: NodeId) {
+        for entry in self.proposers.values_mut() {
+            entry.node.take_if(|proposer| *proposer == node);
+        }
+    }
+
+    /// Takes the proposers of the range of `key`, and returns the transactions that have waited for them.
+    pub fn record_proposers(
+        &mut self,
+        key: &[u8],
+        nodes: &[NodeId],
+        parts: &NodeParts,
+    ) -> Vec<u64> {
+        let route = find_route(key, parts.ranges, parts.context);
+        let Some((route, &node)) = route.zip(sort_nodes(nodes, parts.context).first()) else {
+            return Vec::new();
+        };
+        let used_at_us = parts.context.get_time_us();
+        self.proposers.insert(
+            route.range,
+            RangeProposer { route_number: route.number, node: Some(node), used_at_us },
+        );
+        self.waiters.remove(&route.range).map_or(Vec::new(), |waiters| waiters.request_numbers)
+    }
+
+    /// Returns for how long transactions have waited for `range`, and the count of those that wait for any range.
+    pub fn measure_wait(&self, range: RangeId, now_us: u64) -> (u64, usize) {
+        let duration_us =
+            self.waiters.get(&range).map_or(0, |waiters| now_us - waiters.started_at_us);
+        (duration_us, self.waiters.values().map(|waiters| waiters.request_numbers.len()).sum())
+    }
+
+    pub fn add_waiter(&mut self, range: RangeId, key: &Bytes, request_number: u64, now_us: u64) {
+        let waiters = self.waiters.entry(range).or_insert_with(|| Waiters {
+            key: key.clone(),
+            request_numbers: Vec::new(),
+            started_at_us: now_us,
+            next_query_us: now_us,
+            query_count: 0,
+        });
+        waiters.request_numbers.push(request_number);
+    }
+
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.waiters.values().map(|waiters| waiters.next_query_us).min().unwrap_or(u64::MAX)
+    }
+
+    /// Sends the queries that are due. Returns the transactions whose range has got another route.
+    pub fn send_queries(&mut self, NodeParts { ranges, context, .. }: &mut NodeParts) -> Vec<u64> {
+        let (now_us, mut rerouted) = (context.get_time_us(), Vec::new());
+        self.waiters.retain(|&range, waiters| {
+            if now_us < waiters.next_query_us {
+                return true;
+            }
+            let is_unavailable = |route: &KeyRoute| {
+                route.range == range
+                    && self
+                        .proposers
+                        .get(&range)
+                        .is_some_and(|entry| entry.route_number == route.number)
+            };
+            let Some(route) = find_route(&waiters.key, ranges, context).filter(is_unavailable)
+            else {
+                rerouted.append(&mut waiters.request_numbers);
+                return false;
+            };
+            let mut members = sort_nodes(route.nodes, context);
+            waiters.query_count += 1;
+            waiters.next_query_us = now_us + context.backoff.scale_duration(QUERY_INTERVAL_US);
+            match waiters.query_count.is_multiple_of(QUERIES_PER_BROADCAST) {
+                true => report_unrouted_key(&waiters.key, context),
+                false => members.truncate(1),
+            }
+            let message = TransactionMessage::QueryProposers { key: waiters.key.clone() };
+            members.into_iter().for_each(|node| context.send_transaction_message(node, &message));
+            true
+        });
+        rerouted
+    }
+
+    /// Forgets the transactions that do not satisfy `is_pending`, and the ranges that are no longer used.
+    pub fn handle_tick(&mut self, is_pending: impl Fn(u64) -> bool, now_us: u64) {
+        self.waiters.retain(|_, waiters| {
+            waiters.request_numbers.retain(|&request_number| is_pending(request_number));
+            !waiters.request_numbers.is_empty()
+        });
+        if now_us >= self.next_sweep_us {
+            self.next_sweep_us = now_us + RETENTION_US;
+            self.proposers.retain(|_, entry| now_us < entry.used_at_us + RETENTION_US);
+        }
+    }
+}
+
+/// Starts a search for the route of `key`, whose known members do not answer.
+pub(super) fn report_unrouted_key(key: &[u8], context: &mut NodeContext) {
+    let position = context.get_route_position(key);
+    context.events.report_stale_directory();
+    context.events.report_unrouted_key(position, key);
+}

@@ -1,0 +1,197 @@
+//! Holds the parts that origins send to this node, and proposes each at its stamp, in the order of the attempts.
+//!
+//! While a part is held, the node promises nothing at or above its stamp. A part is proposed at most once, and a refused
+//! one never, so its origin may treat the attempt as void.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use epochkv_consensus::{MemberIndex, NodeId, Proposal, ProposalRefusal, Timestamp};
+use epochkv_kv::{Attempt, AttemptStatus};
+use rustc_hash::FxHashMap;
+
+use super::NodeParts;
+use crate::Refusal;
+use crate::context::NodeContext;
+use crate::format::{MAX_LEAD_US, PartRefusal, PartSubmission, TransactionMessage};
+use crate::range::{Range, RangeTable};
+use crate::state_machine::PART_REQUEST_NUMBER;
+
+#[derive(Debug, Default)]
+pub(super) struct Proposer {
+    /// By attempt and part index.
+    held: BTreeMap<(Attempt, u16), PartSubmission>,
+    held_bytes: usize,
+    /// For each origin, the longest time from the stamping of a part to its arrival since the last tick.
+    arrival_delays_us: FxHashMap<NodeId, u32>,
+}
+
+impl Proposer {
+    pub fn hold_part(&mut self, submission: PartSubmission, context: &mut NodeContext) {
+        let Some(attempt) = submission.part.attempt else { return };
+        let (now_us, settings) = (context.get_time_us(), context.get_settings());
+        let refusal = match submission.part.validate_arguments() {
+            Err(error) => Some(Refusal::Invalid(error.to_string())),
+            Ok(()) => (self.held.len() >= settings.max_pending_requests
+                || self.held_bytes >= settings.get_buffer_budget_bytes() / 2)
+                .then_some(Refusal::Overloaded),
+        };
+        if let Some(refusal) = refusal {
+            return send_refusal(
+                attempt,
+                submission.part_index,
+                PartRefusal::Refused(refusal),
+                context,
+            );
+        }
+        // An origin behind a relay may have a clock that this node has not followed yet.
+        let stamped_at = attempt.stamp.0.saturating_sub(submission.lead_us.min(MAX_LEAD_US).into());
+        context.links.advance_clock(Timestamp(stamped_at), now_us);
+        let delay_us = context.links.get_clock(now_us).0 - stamped_at;
+        let max_delay_us = self.arrival_delays_us.entry(attempt.origin_node).or_default();
+        *max_delay_us = delay_us.clamp((*max_delay_us).into(), MAX_LEAD_US.into()) as u32;
+        self.held_bytes += submission.part.get_size();
+        self.held.insert((attempt, submission.part_index), submission);
+        self.limit_promise(context);
+    }
+
+    fn find_first_stamp(&self) -> Option<Timestamp> {
+        self.held.first_key_value().map(|((attempt, _), _)| attempt.stamp)
+    }
+
+    fn limit_promise(&self, context: &mut NodeContext) {
+        context.links.set_reserved_stamp(self.find_first_stamp(), context.get_time_us());
+    }
+
+    /// Returns the monotonic time at which the next part is due.
+    #[inline]
+    pub fn get_next_deadline_us(&self, context: &NodeContext) -> u64 {
+        let now_us = context.get_time_us();
+        self.find_first_stamp().map_or(u64::MAX, |stamp| {
+            now_us + stamp.0.saturating_sub(context.links.get_clock(now_us).0)
+        })
+    }
+
+    /// Proposes or refuses the parts whose stamps the clock has reached.
+    pub fn release_parts(&mut self, parts: &mut NodeParts) {
+        while self.get_next_deadline_us(parts.context) <= parts.context.get_time_us() {
+            let ((attempt, part_index), submission) = self.held.pop_first().expect("a part is due");
+            self.held_bytes -= submission.part.get_size();
+            if let Err(refusal) = propose_part(attempt, &submission, parts) {
+                send_refusal(attempt, part_index, refusal, parts.context);
+            }
+            self.limit_promise(parts.context);
+        }
+    }
+
+    pub fn get_held_count(&self) -> usize {
+        self.held.len()
+    }
+
+    pub fn handle_tick(&mut self, context: &mut NodeContext) {
+        for (origin, delay_us) in self.arrival_delays_us.drain() {
+            context
+                .send_transaction_message(origin, &TransactionMessage::ArrivalDelay { delay_us });
+        }
+    }
+}
+
+fn send_refusal(
+    attempt: Attempt,
+    part_index: u16,
+    refusal: PartRefusal,
+    context: &mut NodeContext,
+) {
+    let message = TransactionMessage::Refusal { attempt, part_index, refusal };
+    context.send_transaction_message(attempt.origin_node, &message);
+}
+
+/// Returns the local replica of `key`, if a part that is proposed now can execute without a switch. Its visit is urgent
+/// in any case, so that an idle range recovers as soon as a transaction needs it.
+fn find_ready_range<'a>(
+    key: &[u8],
+    ranges: &'a mut RangeTable,
+    context: &NodeContext,
+) -> Option<&'a mut Range> {
+    let range = ranges.schedule_request(ranges.find_id_by_key(key)?)?;
+    let is_ready = range.is_serving()
+        && !range
+            .iter_other_nodes(range.get_proposers())
+            .any(|node| context.links.is_suspected(node));
+    is_ready.then_some(range)
+}
+
+fn propose_part(
+    attempt: Attempt,
+    PartSubmission { part, first_use_s, .. }: &PartSubmission,
+    NodeParts { ranges, requests, context, .. }: &mut NodeParts,
+) -> Result<(), PartRefusal> {
+    let range = find_ready_range(&part.key, ranges, context).ok_or(PartRefusal::Unavailable)?;
+    let own_index = range.get_role().find_named_index().expect("a serving replica is named");
+    let origin = find_nearest_member(range, own_index, attempt.origin_node, context);
+    let is_proposer = range.get_proposers().contains(own_index);
+    // An origin would otherwise stay with a distant leader after a switch to a leaderless protocol.
+    if !is_proposer || (origin != own_index && range.get_proposers().contains(origin)) {
+        send_proposers(attempt.origin_node, part.key.clone(), range, context);
+    }
+    if !is_proposer {
+        return Err(PartRefusal::NotProposer);
+    }
+    let (key_hash, payload) = requests.prepare_part(part, *first_use_s, range, context)?;
+    let proposal = Proposal { key_hash, origin, request_number: PART_REQUEST_NUMBER, payload };
+    let result =
+        range.run(context, |replica, host| replica.propose_at(proposal, attempt.stamp, host));
+    result.map_err(|refusal| match refusal {
+        ProposalRefusal::Late => PartRefusal::Late(context.links.get_clock(context.get_time_us())),
+        ProposalRefusal::NotProposer => PartRefusal::NotProposer,
+        ProposalRefusal::Unavailable => PartRefusal::Unavailable,
+    })
+}
+
+/// Returns the member that the policy counts as the writer of a part from `origin`. If every part counted as the leader's
+/// own write, a range would never leave Multi-Paxos.
+fn find_nearest_member(
+    range: &Range,
+    own_index: MemberIndex,
+    origin: NodeId,
+    context: &NodeContext,
+) -> MemberIndex {
+    let region = context.get_region(origin);
+    if region == context.get_config().info.region && range.get_proposers().contains(own_index) {
+        return own_index;
+    }
+    let get_distance = |&member: &MemberIndex| {
+        let node = range.data.nodes[usize::from(member)];
+        let round_trip_us = context.links.find_round_trip_us(origin, node).unwrap_or(u32::MAX);
+        (context.get_region(node) != region, round_trip_us, member != own_index)
+    };
+    range.data.named_members.iter().min_by_key(get_distance).unwrap_or(own_index)
+}
+
+fn send_proposers(origin: NodeId, key: Bytes, range: &Range, context: &mut NodeContext) {
+    let nodes = range.get_proposers().iter().map(|member| range.data.nodes[usize::from(member)]);
+    let message = TransactionMessage::Proposers { key, nodes: nodes.collect() };
+    context.send_transaction_message(origin, &message);
+}
+
+/// Tells `origin` the proposers of `key`, once its range takes parts. The origin asks until then.
+pub(super) fn answer_proposer_query(origin: NodeId, key: Bytes, parts: &mut NodeParts) {
+    if let Some(range) = find_ready_range(&key, parts.ranges, parts.context) {
+        send_proposers(origin, key, range, parts.context);
+    }
+}
+
+/// Tells the origin of `attempt` if an epoch has ended since its stamp without the part on `key`. The closing has then
+/// probably dropped that part. This only causes another attempt, so it may be wrong.
+pub(super) fn report_dropped_part(attempt: Attempt, key: &Bytes, parts: &mut NodeParts) {
+    let Some(range) = find_ready_range(key, parts.ranges, parts.context) else { return };
+    let now_us = parts.context.get_time_us();
+    let attempt_age_us = parts.context.links.get_clock(now_us).0.saturating_sub(attempt.stamp.0);
+    if now_us - range.data.supervision.opened_at_us < attempt_age_us
+        && (range.data.durable.state.find_store())
+            .is_some_and(|store| store.get_attempt_status(key, attempt) == AttemptStatus::Missing)
+    {
+        let message = TransactionMessage::Dropped { attempt, key: key.clone() };
+        parts.context.send_transaction_message(attempt.origin_node, &message);
+    }
+}
