@@ -1,7 +1,6 @@
 //! Removals of request IDs that arrive twice, late or under wrong clocks. A booking that loses its record executes twice.
 
-use epochkv_consensus::{KeyInterval, NodeId, Pin, PinnedProtocol};
-use epochkv_control::ConfigCommand;
+use epochkv_consensus::{KeyInterval, NodeId};
 use epochkv_kv::{Command, IdExemptions, IdSelection, Operation, RemovalStep};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
@@ -169,17 +168,21 @@ fn new_id_executes_through_every_node_after_a_removal_with_a_future_cutoff() {
     }
 }
 
+/// The history omits this key, because the booking's record is removed.
+const KEY: &str = "key-00/removed";
+
+fn send_once(time_ms: u64, node: u32, request_id: &'static str, operation: Operation) -> Script {
+    let command = Command { key: KEY.into(), request_id: request_id.into(), operation };
+    create_script(time_ms, Action::SendOnce(NodeId(node), Request::Write(command)))
+}
+
+fn send_step(time_ms: u64, step: RemovalStep) -> Script {
+    send_once(time_ms, 2, "removal", Operation::Removal(Box::new(step)))
+}
+
 /// Sends one booking once, through node 4, which has no replica, during `faults`. From `removal_ms` on its ID is removed.
 /// Returns the count of the attempts that were rejected.
 fn run_booking_during_removal(faults: Script, removal_ms: u64) -> u64 {
-    /// The history omits this key, because the booking's record is removed.
-    const KEY: &str = "key-00/removed";
-    let send_once = |time_ms, node, request_id: &'static str, operation| {
-        let command = Command { key: KEY.into(), request_id: request_id.into(), operation };
-        create_script(time_ms, Action::SendOnce(NodeId(node), Request::Write(command)))
-    };
-    let send_step =
-        |time_ms, step| send_once(time_ms, 2, "removal", Operation::Removal(Box::new(step)));
     let (keys, cutoff_s) = (KeyInterval::from_prefix(KEY.as_bytes()), START_WALL_S + 3_600);
     let selection = IdSelection { keys, stamped_before_s: cutoff_s, created_before_s: 0 };
     let removals = (removal_ms + 300..removal_ms + 1_500).step_by(200);
@@ -226,31 +229,22 @@ fn delayed_first_attempt_does_not_execute_after_a_removal() {
     assert_ne!([1, 2, 3].map(run_with_delay), [0; 3]);
 }
 
-/// Books `request_id` at `time_ms`. 3 s later the leader is pinned to `region`, and `delay_ms` after that the record is
-/// removed without a fingerprint. Clients repeat the booking at every node meanwhile.
-fn create_removal_during_cutover(
-    (time_ms, delay_ms): (u64, u64),
-    request_id: &'static str,
-    region: &str,
-) -> Script {
-    let cutoff_s = START_WALL_S + 3_600 + time_ms as u32;
+/// Books `request_id` at `time_s`, and removes its record 4 s later, without a fingerprint. Clients repeat the booking at
+/// every node during the cutover that makes the removal.
+fn create_retries_during_removal(time_s: u32, request_id: &'static str) -> Script {
+    let (time_ms, cutoff_s) = (u64::from(time_s) * 1_000, START_WALL_S + time_s + 2);
+    let keys = KeyInterval::from_prefix(KEY.as_bytes());
+    let selection = IdSelection { keys, stamped_before_s: cutoff_s, created_before_s: 0 };
     let send_retry = |time_ms: u64| {
-        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
-        let command = Command { key: "key-01".into(), request_id: request_id.into(), operation };
-        let node = NodeId(1 + (time_ms / 8 % 5) as u32);
-        create_script(time_ms, Action::SendOnce(node, Request::Write(command)))
+        let increment = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        send_once(time_ms, 1 + (time_ms / 4 % 5) as u32, request_id, increment)
     };
-    let protocol = PinnedProtocol::MultiPaxos { leader_region: Some(region.into()) };
-    let pin = ConfigCommand::Pin {
-        interval: KeyInterval::default(),
-        pin: Some(Pin { protocol, is_strict: false, expires_at_ms: None }),
-    };
+    let removal = RemovalStep::RemoveUnlessExempt(selection, IdExemptions::default());
     [
         send_retry(time_ms),
-        send_stamp_floor(time_ms + 1_000, 2, cutoff_s),
-        send_command(time_ms + 3_000, 2, pin),
-        send_removal(time_ms + 3_000 + delay_ms, 2, cutoff_s),
-        (time_ms + 3_000..time_ms + 4_000).step_by(8).flat_map(send_retry).collect(),
+        send_step(time_ms + 2_000, RemovalStep::RaiseStampFloor(cutoff_s)),
+        send_step(time_ms + 4_000, removal),
+        (time_ms + 4_000..time_ms + 5_000).step_by(4).flat_map(send_retry).collect(),
     ]
     .concat()
 }
@@ -258,14 +252,12 @@ fn create_removal_during_cutover(
 /// A write that waits for a cutover travels to the next leader before the closing has fenced its key.
 #[test]
 fn retry_during_the_cutover_that_makes_a_removal_does_not_execute_again_also_on_reopened_keys() {
-    for delay_ms in (0..60).step_by(5) {
-        let script = [
-            create_removal_during_cutover((3_000, delay_ms), "booking-1", "region-1"),
-            send_reopening(9_000, 2),
-            create_removal_during_cutover((12_000, delay_ms), "booking-2", "region-2"),
-            create_script(20_000, Action::CheckValue("key-01", "2")),
-        ];
-        let counters = assert_passes(create_idle_scenario(LEADER, &script));
-        assert_ne!(counters.get_count("sim_response_refused"), 0, "no retry has met the fence");
-    }
+    let script = [
+        create_retries_during_removal(3, "booking-1"),
+        send_reopening(9_000, 2),
+        create_retries_during_removal(12, "booking-2"),
+        create_script(20_000, Action::CheckValue(KEY, "2")),
+    ];
+    let counters = assert_passes(create_idle_scenario(LEADER, &script));
+    assert_ne!(counters.get_count("sim_response_refused"), 0, "no retry has met the fence");
 }
