@@ -42,7 +42,8 @@ pub enum OperationResult {
     /// The operation is not required, and the transaction returns no values. Or the result answers a retry, and an
     /// operator has removed the request record of the operation's key.
     Unreported,
-    /// The operation is required, and the transaction returns no values; see also [`MAX_TRANSACTION_RESULT_BYTES`].
+    /// The operation is required, and the transaction returns no values, or is applied and has lost that record. See also
+    /// [`MAX_TRANSACTION_RESULT_BYTES`].
     Status(WriteStatus),
     /// The result that the operation has as a single-key command. That of a get has the value in `previous_value`.
     Exact(WriteResult),

@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_consensus::{MemberIndex, NodeId, Proposal, ProposalRefusal, Timestamp};
+use epochkv_consensus::{MemberIndex, NodeId, Proposal, ProposalRefusal, RangeId, Timestamp};
 use epochkv_kv::{Attempt, AttemptStatus};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::NodeParts;
 use crate::Refusal;
@@ -29,12 +30,13 @@ pub(super) struct Proposer {
 impl Proposer {
     pub fn hold_part(&mut self, submission: PartSubmission, context: &mut NodeContext) {
         let Some(attempt) = submission.part.attempt else { return };
-        let (now_us, settings) = (context.get_time_us(), context.get_settings());
+        let now_us = context.get_time_us();
+        // The limit applies between attempts, or a large one might never pass.
+        let is_full = self.held_bytes >= context.get_settings().get_buffer_budget_bytes() / 2
+            && self.held.range((attempt, 0)..=(attempt, u16::MAX)).next().is_none();
         let refusal = match submission.part.validate_arguments() {
             Err(error) => Some(Refusal::Invalid(error.to_string())),
-            Ok(()) => (self.held.len() >= settings.max_pending_requests
-                || self.held_bytes >= settings.get_buffer_budget_bytes() / 2)
-                .then_some(Refusal::Overloaded),
+            Ok(()) => is_full.then_some(Refusal::Overloaded),
         };
         if let Some(refusal) = refusal {
             return send_refusal(
@@ -50,7 +52,7 @@ impl Proposer {
         let delay_us = context.links.get_clock(now_us).0 - stamped_at;
         let max_delay_us = self.arrival_delays_us.entry(attempt.origin_node).or_default();
         *max_delay_us = delay_us.clamp((*max_delay_us).into(), MAX_LEAD_US.into()) as u32;
-        self.held_bytes += submission.part.get_size();
+        self.held_bytes += get_held_size(&submission);
         self.held.insert((attempt, submission.part_index), submission);
         self.limit_promise(context);
     }
@@ -73,14 +75,29 @@ impl Proposer {
     }
 
     /// Proposes or refuses the parts whose stamps the clock has reached.
+    #[inline]
     pub fn release_parts(&mut self, parts: &mut NodeParts) {
         while self.get_next_deadline_us(parts.context) <= parts.context.get_time_us() {
-            let ((attempt, part_index), submission) = self.held.pop_first().expect("a part is due");
-            self.held_bytes -= submission.part.get_size();
-            if let Err(refusal) = propose_part(attempt, &submission, parts) {
+            self.release_first_attempt(parts);
+            self.limit_promise(parts.context);
+        }
+    }
+
+    /// Checks all parts before it proposes one, so that they do not count as load against each other.
+    fn release_first_attempt(&mut self, parts: &mut NodeParts) {
+        let (&(attempt, _), _) = self.held.first_key_value().expect("a part is due");
+        let mut proposals = SmallVec::<[_; 4]>::new();
+        while let Some(entry) = self.held.first_entry().filter(|entry| entry.key().0 == attempt) {
+            let submission = entry.remove();
+            self.held_bytes -= get_held_size(&submission);
+            proposals.push((submission.part_index, prepare_proposal(attempt, &submission, parts)));
+        }
+        for (part_index, proposal) in proposals {
+            if let Err(refusal) =
+                proposal.and_then(|proposal| propose_part(attempt.stamp, proposal, parts))
+            {
                 send_refusal(attempt, part_index, refusal, parts.context);
             }
-            self.limit_promise(parts.context);
         }
     }
 
@@ -94,6 +111,12 @@ impl Proposer {
                 .send_transaction_message(origin, &TransactionMessage::ArrivalDelay { delay_us });
         }
     }
+}
+
+fn get_held_size(submission: &PartSubmission) -> usize {
+    size_of_val(submission)
+        + size_of_val(&submission.part.operations[..])
+        + submission.part.get_size()
 }
 
 fn send_refusal(
@@ -121,11 +144,11 @@ fn find_ready_range<'a>(
     is_ready.then_some(range)
 }
 
-fn propose_part(
+fn prepare_proposal(
     attempt: Attempt,
     PartSubmission { part, first_use_s, .. }: &PartSubmission,
     NodeParts { ranges, requests, context, .. }: &mut NodeParts,
-) -> Result<(), PartRefusal> {
+) -> Result<(RangeId, Proposal), PartRefusal> {
     let range = find_ready_range(&part.key, ranges, context).ok_or(PartRefusal::Unavailable)?;
     let own_index = range.get_role().find_named_index().expect("a serving replica is named");
     let origin = find_nearest_member(range, own_index, attempt.origin_node, context);
@@ -138,9 +161,16 @@ fn propose_part(
         return Err(PartRefusal::NotProposer);
     }
     let (key_hash, payload) = requests.prepare_part(part, *first_use_s, range, context)?;
-    let proposal = Proposal { key_hash, origin, request_number: PART_REQUEST_NUMBER, payload };
-    let result =
-        range.run(context, |replica, host| replica.propose_at(proposal, attempt.stamp, host));
+    Ok((range.data.id, Proposal { key_hash, origin, request_number: PART_REQUEST_NUMBER, payload }))
+}
+
+fn propose_part(
+    stamp: Timestamp,
+    (id, proposal): (RangeId, Proposal),
+    NodeParts { ranges, context, .. }: &mut NodeParts,
+) -> Result<(), PartRefusal> {
+    let range = ranges.find_mut(id).expect("the range has just checked the part");
+    let result = range.run(context, |replica, host| replica.propose_at(proposal, stamp, host));
     result.map_err(|refusal| match refusal {
         ProposalRefusal::Late => PartRefusal::Late(context.links.get_clock(context.get_time_us())),
         ProposalRefusal::NotProposer => PartRefusal::NotProposer,

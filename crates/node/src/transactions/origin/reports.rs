@@ -132,11 +132,10 @@ impl Origin {
             AttemptStatus::Missing => {}
             AttemptStatus::Queued => state.confirmed_at_us = parts.context.get_time_us(),
             AttemptStatus::Void | AttemptStatus::Logged(AttemptOutcome::Void) => {
-                let size = state.get_result_size();
-                assert_eq!(size, 0, "an awaited part has no result");
                 state.progress = PartProgress::Void;
                 self.conclude_attempt(attempt.counter, index, Phase::Starting, parts);
-                return void_part;
+                // Under a logged void outcome, this part may have voted yes.
+                return void_part.filter(|_| status == AttemptStatus::Void);
             }
             AttemptStatus::Logged(AttemptOutcome::Applied) if !pending.has_exact_results => {
                 self.answer_transaction(attempt.counter, index, TransactionStatus::Applied, parts)
