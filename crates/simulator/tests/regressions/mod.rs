@@ -25,4 +25,5 @@ mod scripts;
 mod slow_nodes_in_moves;
 mod splits;
 mod switches;
+mod transaction_recovery;
 mod transfers;

@@ -1,0 +1,317 @@
+//! The settlement of a booking whose two keys are in ranges with different members.
+
+use epochkv_consensus::{KeyInterval, NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
+use epochkv_kv::{
+    Batch, BatchStep, Command, Condition, Operation, Scan, Transaction, TransactionOperation,
+    TransactionStatus, WriteStatus,
+};
+use epochkv_node::{NodeStatus, Refusal, Request, Response};
+use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
+
+use super::scripts::*;
+
+/// Its range is the first. It starts with 10 units.
+const LEG: &str = "a-leg";
+const NEIGHBOR: &str = "a-neighbor";
+/// Its range is the second.
+const RECORD: &str = "z-record";
+/// By this time the ranges have moved apart.
+const BOOKING_MS: u64 = 20_000;
+const PROTOCOLS: [PinnedProtocol; 3] =
+    [PinnedProtocol::Timestamp, PinnedProtocol::Dependency, LEADER];
+
+/// A cluster with two ranges that share no member.
+struct Cluster {
+    protocol: PinnedProtocol,
+    leg_nodes: Vec<u32>,
+    record_nodes: Vec<u32>,
+}
+
+impl Cluster {
+    fn new(protocol: PinnedProtocol) -> Self {
+        let mut cluster = Self { protocol, leg_nodes: Vec::new(), record_nodes: Vec::new() };
+        let scenario =
+            cluster.create_scenario(&[create_script(BOOKING_MS, Action::RecordAllEpochs)]);
+        let epochs = run_scenario(scenario, false).recorded_epochs;
+        let list_nodes =
+            |index: usize| epochs[index].members.iter().map(|member| member.node.0).collect();
+        (cluster.leg_nodes, cluster.record_nodes) = (list_nodes(0), list_nodes(epochs.len() - 1));
+        assert!(
+            cluster.leg_nodes.iter().all(|node| !cluster.record_nodes.contains(node)),
+            "{epochs:?}"
+        );
+        cluster
+    }
+
+    fn create_scenario(&self, parts: &[Script]) -> Scenario {
+        let setup = [
+            send_command(START_MS, 1, create_split("m")),
+            check_response(
+                BOOKING_MS - 1_000,
+                1,
+                write_key(LEG, "capacity", create_addition(10)),
+                |_| true,
+            ),
+        ];
+        Scenario {
+            replica_count: 3,
+            machine_regions: vec![0, 1, 2, 0, 1, 2],
+            initial_node_count: 6,
+            ..create_idle_scenario(self.protocol.clone(), &[setup.concat(), parts.concat()])
+        }
+    }
+
+    #[track_caller]
+    fn run_script(&self, parts: &[Script]) -> Counters {
+        run_passing_scenario(self.create_scenario(parts)).load_counters
+    }
+
+    /// Returns the steps that retry the booking at `time_ms`, and check that it has then been applied exactly once.
+    fn check_retry(&self, time_ms: u64) -> Script {
+        let node = self.leg_nodes[1];
+        [
+            check_response(time_ms, node, create_booking(), is_applied),
+            check_response(time_ms + 1_500, node, Request::Get(LEG.into()), has_value::<9>),
+            check_response(time_ms + 1_500, node, Request::Get(RECORD.into()), has_value::<1>),
+        ]
+        .concat()
+    }
+}
+
+fn create_addition(delta: i64) -> Operation {
+    Operation::Add { delta, min: Some(0), max: None, if_present: false }
+}
+
+fn write_key(key: &'static str, request_id: &'static str, operation: Operation) -> Request {
+    Request::Write(Command { key: key.into(), request_id: request_id.into(), operation })
+}
+
+fn create_booking() -> Request {
+    let put =
+        Operation::Put { value: "1".into(), condition: Condition::Absent, returns_previous: false };
+    let operations = [(LEG, create_addition(-1)), (RECORD, put)].map(|(key, operation)| {
+        TransactionOperation { key: key.into(), operation, is_required: true }
+    });
+    Request::Transaction(Transaction {
+        request_id: "booking".into(),
+        operations: operations.into(),
+        returns_values: false,
+    })
+}
+
+fn create_scan(start: &'static str, limit: u32) -> Request {
+    Request::Scan(Scan { start: start.into(), end: None, limit, omits_values: false })
+}
+
+fn check_response(
+    time_ms: u64,
+    node: u32,
+    request: Request,
+    is_expected: fn(&Response) -> bool,
+) -> Script {
+    create_script(time_ms, Action::CheckResponse(NodeId(node), request, is_expected))
+}
+
+fn is_applied(response: &Response) -> bool {
+    matches!(response, Response::Transaction(result) if result.status == TransactionStatus::Applied)
+}
+
+fn is_unavailable(response: &Response) -> bool {
+    matches!(response, Response::Refused(Refusal::Unavailable))
+}
+
+fn has_value<const VALUE: i64>(response: &Response) -> bool {
+    matches!(response, Response::Get(read) if read.value == Some(VALUE.to_string().into()))
+}
+
+fn has_counter<const VALUE: i64>(response: &Response) -> bool {
+    response.get_write_results().last().is_some_and(|result| result.counter == Some(VALUE))
+}
+
+#[test]
+fn requests_see_a_booking_that_is_still_queued() {
+    for cluster in PROTOCOLS.map(Cluster::new) {
+        let node = cluster.leg_nodes[0];
+        let steps = ["first", "second"]
+            .map(|id| BatchStep { request_id: id.into(), operation: create_addition(-2) });
+        let counters = cluster.run_script(&[
+            check_response(BOOKING_MS, node, create_booking(), is_applied),
+            check_response(BOOKING_MS + 200, node, Request::Get(LEG.into()), has_value::<9>),
+            check_response(BOOKING_MS + 200, node, create_scan("z", 1), |response| {
+                matches!(response, Response::Scan(page) if page.entries.len() == 1 && page.entries[0].key == RECORD)
+            }),
+            check_response(BOOKING_MS + 300, node, write_key(LEG, "single", create_addition(-1)), has_counter::<8>),
+            check_response(BOOKING_MS + 400, node, Request::Batch(Batch { key: LEG.into(), steps: steps.into() }), has_counter::<4>),
+            check_response(BOOKING_MS + 400, node, write_key(RECORD, "booking", Operation::Resolve), |response| {
+                matches!(response, Response::Write(result) if result.status == WriteStatus::Applied)
+            }),
+        ]);
+        assert_eq!(counters.get_count("inquiry_sent"), 0);
+    }
+}
+
+#[test]
+fn fence_releases_the_key_of_a_dead_origin() {
+    for cluster in PROTOCOLS.map(Cluster::new) {
+        // The origin must not be needed for the first range, so it dies only after its part there has executed.
+        let (origin, reader) = (cluster.leg_nodes[2], cluster.leg_nodes[0]);
+        let counters = cluster.run_script(&[
+            cut_links(BOOKING_MS, &[origin], &cluster.record_nodes, 3_000),
+            create_script(BOOKING_MS, Action::SendOnce(NodeId(origin), create_booking())),
+            inject_fault(BOOKING_MS + 150, &[origin], NodeFault::Kill, 3_000),
+            check_response(BOOKING_MS + 200, reader, Request::Get(LEG.into()), has_value::<10>),
+            cluster.check_retry(BOOKING_MS + 5_000),
+        ]);
+        assert!(counters.get_count("fence_proposed") > 0, "{:?}", cluster.protocol);
+        assert_eq!(counters.get_count("key_stalled"), 0);
+    }
+}
+
+/// The origin hears no report, while the replicas settle without it.
+#[test]
+fn lost_reports_never_give_a_failure() {
+    for cluster in PROTOCOLS.map(Cluster::new) {
+        let origin = cluster.leg_nodes[2];
+        cluster.run_script(&[
+            check_response(BOOKING_MS, origin, create_booking(), |response| {
+                is_applied(response) || matches!(response, Response::Unknown)
+            }),
+            cut_links(BOOKING_MS, &cluster.record_nodes, &[origin], 5_000),
+            cluster.check_retry(BOOKING_MS + 6_000),
+        ]);
+    }
+}
+
+/// One range takes its part, and the other gets its part only after a reader has waited for the fence.
+#[test]
+fn late_part_applies_exactly_once() {
+    for cluster in PROTOCOLS.map(Cluster::new) {
+        let (origin, reader) = (cluster.leg_nodes[2], cluster.leg_nodes[0]);
+        let delay_links = |time_ms, delay_us| -> Script {
+            let delay_link = |&node| {
+                create_script(time_ms, Action::DelayLink(NodeId(origin), NodeId(node), delay_us))
+            };
+            cluster.record_nodes.iter().flat_map(delay_link).collect()
+        };
+        let counters = cluster.run_script(&[
+            delay_links(BOOKING_MS, 900_000),
+            check_response(BOOKING_MS, origin, create_booking(), is_applied),
+            check_response(BOOKING_MS + 150, reader, Request::Get(LEG.into()), has_value::<10>),
+            delay_links(BOOKING_MS + 500, 0),
+            cluster.check_retry(BOOKING_MS + 4_000),
+        ]);
+        assert!(counters.get_count("fence_proposed") > 0, "{:?}", cluster.protocol);
+    }
+}
+
+fn names_stalled_leg(status: &NodeStatus) -> bool {
+    status.stalled_key_count == 1
+        && status.oldest_stalled_key.as_ref().is_some_and(|stalled| {
+            stalled.key == LEG
+                && stalled.awaited_key == RECORD
+                && stalled.awaited_range.is_some()
+                && !stalled.awaited_nodes.contains(&status.info.id)
+        })
+}
+
+#[test]
+fn range_without_a_majority_stalls_only_the_keys_of_its_transactions() {
+    for cluster in PROTOCOLS.map(Cluster::new) {
+        let node = cluster.leg_nodes[0];
+        cluster.run_script(&[
+            inject_fault(BOOKING_MS, &cluster.record_nodes, NodeFault::Pause, 6_000),
+            create_script(BOOKING_MS, Action::SendOnce(NodeId(node), create_booking())),
+            create_script(BOOKING_MS + 3_000, Action::CheckStatus(NodeId(node), names_stalled_leg)),
+            check_response(BOOKING_MS + 3_000, node, Request::Get(LEG.into()), is_unavailable),
+            check_response(BOOKING_MS + 3_000, node, create_scan("a", 10), is_unavailable),
+            check_response(
+                BOOKING_MS + 3_000,
+                node,
+                write_key(LEG, "refused", create_addition(1)),
+                is_unavailable,
+            ),
+            check_response(
+                BOOKING_MS + 3_000,
+                node,
+                write_key(NEIGHBOR, "other", create_addition(1)),
+                has_counter::<1>,
+            ),
+            create_script(
+                BOOKING_MS + 11_000,
+                Action::CheckStatus(NodeId(node), |status| status.stalled_key_count == 0),
+            ),
+            cluster.check_retry(BOOKING_MS + 11_000),
+        ]);
+    }
+}
+
+/// The request's time limit ends at each stage of its second part. The history's check rejects a refusal that is applied.
+#[test]
+fn timeout_is_a_failure_only_if_the_booking_can_never_be_applied() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    for delay_ms in (0..80).step_by(10) {
+        let node = cluster.leg_nodes[0];
+        cluster.run_script(&[
+            create_script(BOOKING_MS, Action::SendOnce(NodeId(node), create_booking())),
+            inject_fault(BOOKING_MS + delay_ms, &cluster.record_nodes, NodeFault::Kill, 5_000),
+            create_script(
+                BOOKING_MS + 10_000,
+                Action::Send(NodeId(node), Request::Get(LEG.into())),
+            ),
+            cluster.check_retry(BOOKING_MS + 11_000),
+        ]);
+    }
+}
+
+#[test]
+fn queues_survive_switches_splits_and_restarts() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let (node, time_ms) = (cluster.leg_nodes[0], BOOKING_MS + 150);
+    let unpin = ConfigCommand::Pin { interval: KeyInterval::default(), pin: None };
+    for change in [
+        send_command(time_ms, node, ConfigCommand::Verify),
+        send_command(time_ms, node, unpin),
+        send_command(time_ms, node, create_split(LEG)),
+        inject_fault(time_ms, &[1, 2, 3, 4, 5, 6], NodeFault::Kill, 100),
+    ] {
+        cluster.run_script(&[
+            check_response(BOOKING_MS, node, create_booking(), is_applied),
+            change,
+            check_response(BOOKING_MS + 700, node, Request::Get(LEG.into()), has_value::<9>),
+            cluster.check_retry(BOOKING_MS + 4_000),
+        ]);
+    }
+}
+
+/// A write that a full node refuses would be final, so it waits for a queued attempt with its request ID.
+#[test]
+fn full_nodes_settle_and_give_no_final_refusal_for_a_queued_id() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let node = cluster.leg_nodes[0];
+    let put = |request_id| {
+        let operation = Operation::Put {
+            value: "7".into(),
+            condition: Condition::Always,
+            returns_previous: false,
+        };
+        write_key(LEG, request_id, operation)
+    };
+    let is_put = |response: &Response| matches!(response, Response::Write(result) if result.status == WriteStatus::Applied);
+    let report_full = |time_ms, is_full| -> Script {
+        (1..=6)
+            .flat_map(|node| create_script(time_ms, Action::ReportDiskFull(NodeId(node), is_full)))
+            .collect()
+    };
+    cluster.run_script(&[
+        check_response(BOOKING_MS, node, create_booking(), is_applied),
+        check_response(BOOKING_MS + 120, node, put("queued"), is_put),
+        report_full(BOOKING_MS + 200, true),
+        check_response(BOOKING_MS + 300, node, put("queued"), is_unavailable),
+        check_response(BOOKING_MS + 300, node, put("new"), |response| {
+            matches!(response, Response::Refused(Refusal::Full(_)))
+        }),
+        check_response(BOOKING_MS + 2_000, node, put("queued"), is_put),
+        report_full(BOOKING_MS + 3_000, false),
+    ]);
+}
