@@ -87,10 +87,18 @@ impl Request {
     }
 
     /// Returns whether overload should refuse other requests first. The configuration log is how an operator, or a
-    /// split, relieves the overload, and a resolve must execute before its request ID expires.
+    /// split, relieves the overload, and a resolve must execute before its request ID expires. An expiry returns units that
+    /// the other requests need.
     pub fn has_priority(&self) -> bool {
-        self.is_administrative()
-            || matches!(self, Self::Write(Command { operation: Operation::Resolve, .. }))
+        match self {
+            Self::Write(Command { operation, .. }) => {
+                matches!(operation, Operation::Resolve) || operation.is_expiry()
+            }
+            Self::Transaction(transaction) => {
+                transaction.operations.first().is_some_and(|item| item.operation.is_expiry())
+            }
+            _ => self.is_administrative(),
+        }
     }
 
     /// Returns whether the request is for the configuration log.

@@ -9,6 +9,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `node` | Owns the parts, and calls them in order |
+//! | `expiry` | `Expiry` assigns deadlines, runs the requests on holds, and ends overdue keys and holds |
 //! | `transactions` | `Transactions` runs attempts across ranges, answers from the views of queues, and settles them |
 //! | `execution` | Runs the released commands and reads, and answers their requests |
 //! | `requests` | `RequestRouter` admits, routes, forwards, answers and times out requests |
@@ -46,6 +47,7 @@ mod encoding;
 mod events;
 mod execution;
 mod execution_task;
+mod expiry;
 mod format;
 mod job;
 mod log_buffer;

@@ -65,7 +65,7 @@ pub(crate) struct Clients {
     /// The call IDs whose response is kept for the caller.
     awaited_responses: BTreeMap<u64, Option<Response>>,
     /// By call ID.
-    pub scripted_requests: BTreeMap<u64, crate::ScriptedRequest>,
+    pub scripted_requests: BTreeMap<u64, (crate::ScriptedRequest, Option<Response>)>,
 }
 
 impl Clients {
@@ -408,10 +408,11 @@ impl Simulation {
         (self.clients.batches.record_response(&attempt.request, &response))
             .map_err(|message| self.create_failure(FailureKind::History, message))?;
         self.counters.add_count(get_counter_name(&attempt.request, &response), 1);
-        if let Some(scripted) = self.clients.scripted_requests.get_mut(&call_id)
+        if let Some((scripted, result)) = self.clients.scripted_requests.get_mut(&call_id)
             && !matches!(response, Response::Refused(_) | Response::Unknown)
         {
             scripted.latency_us = Some(now_us - attempt.invoked_us);
+            *result = Some(response.clone());
         }
         match self.clients.awaited_responses.get_mut(&call_id) {
             Some(slot) => *slot = Some(response),

@@ -85,6 +85,8 @@ pub struct RunReport {
     pub fingerprint: u64,
     /// The script's requests, in order.
     pub scripted_requests: Vec<ScriptedRequest>,
+    /// The result of each of those requests, if it got one.
+    pub scripted_responses: Vec<Option<epochkv_node::Response>>,
     /// The result of each [`crate::Action::RecordEpoch`].
     pub recorded_epochs: Vec<epochkv_consensus::Epoch>,
 }

@@ -106,6 +106,15 @@ impl Operation {
         if let Self::Lifetime(operation) = self { Some(operation) } else { None }
     }
 
+    /// Returns whether this is the expiry of a key or of a hold.
+    pub fn is_expiry(&self) -> bool {
+        use LifetimeOperation::{Expire, ReturnHold};
+        matches!(
+            self.find_lifetime_operation(),
+            Some(Expire { .. } | ReturnHold { passed_ms: Some(_), .. })
+        )
+    }
+
     /// Returns the relative or absolute deadline, which needs [`Expiry::assign_time`].
     #[inline]
     pub fn find_timed_expiry_mut(&mut self) -> Option<&mut Expiry> {
@@ -129,11 +138,6 @@ impl LifetimeOperation {
                 | Self::Put { returns_previous: true, .. }
                 | Self::SetExpiry { returns_previous: true, .. }
         )
-    }
-
-    /// Returns whether this is the expiry of a key or of a hold.
-    pub fn is_expiry(&self) -> bool {
-        matches!(self, Self::Expire { .. } | Self::ReturnHold { passed_ms: Some(_), .. })
     }
 
     /// Returns whether the operation stores a new value, or a request record with a value.

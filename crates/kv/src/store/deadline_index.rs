@@ -15,7 +15,7 @@ use crate::codec::{Reader, Writer};
 use crate::packed_map::{KeyBuffer, PackedMap};
 
 /// An entry of the index. Entries sort by deadline, and then by key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ExpiringKey {
     /// The key's deadline.
     pub deadline_ms: u64,
@@ -91,10 +91,13 @@ impl Store {
         })
     }
 
-    /// Returns whether any key has a deadline, in constant time.
+    /// Returns the first deadline of [`Self::iter_expiring_keys`].
     #[inline]
-    pub fn has_deadlines(&self) -> bool {
-        self.keys.get_deadlines().get_size() > 0
+    pub fn find_first_deadline_ms(&self) -> Option<u64> {
+        if self.keys.get_deadlines().get_size() == 0 {
+            return None;
+        }
+        Some(self.iter_expiring_keys(&ExpiringKey::default()).next()?.deadline_ms)
     }
 
     /// Returns whether a restore has written a deadline, and has not finished.

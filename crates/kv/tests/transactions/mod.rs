@@ -1,6 +1,7 @@
 //! Transactions: examples, and a randomized run of the whole protocol against a serial execution.
 
 mod examples;
+mod lifetimes;
 mod replica;
 mod salvages;
 mod serial;

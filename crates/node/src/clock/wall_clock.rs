@@ -8,6 +8,8 @@ use std::ops::Range;
 
 use epochkv_consensus::{BootId, NodeId};
 
+use epochkv_kv::TimeBounds;
+
 use crate::Time;
 use crate::clock::expired_times::ExpiredTimes;
 use crate::clock::stamp_history::StampTime;
@@ -395,18 +397,46 @@ impl WallClock {
         self.convert_to_trusted_s(self.last_step?.0, now_us)
     }
 
+    /// Like [`Self::get_trusted_s`], in milliseconds.
+    pub fn get_trusted_ms(&self, now_us: u64) -> Option<u64> {
+        Some(
+            (now_us / 1000)
+                .saturating_add_signed(self.select_trusted_offset_ms(self.agreed_offset_ms?)?),
+        )
+    }
+
+    /// Returns the times from which a new deadline is computed. No minority of the clocks affects them.
+    pub fn find_time_bounds(&self, now_us: u64) -> Option<TimeBounds> {
+        let earliest_offset_ms = self.select_trusted_offset_ms(self.last_step?.0)?;
+        let latest_offset_ms = self.find_latest_offset_ms()?;
+        // A reading is dated by its arrival, so its clock looks slow by the link's delay.
+        let latest_ms = (now_us + self.max_reading_delay_us).div_ceil(1000);
+        Some(TimeBounds {
+            earliest_ms: (now_us / 1000).saturating_add_signed(earliest_offset_ms),
+            latest_ms: latest_ms.saturating_add_signed(latest_offset_ms),
+        })
+    }
+
     fn convert_to_trusted_s(&self, agreed_ms: i64, now_us: u64) -> Option<u32> {
+        Some(convert_to_unix_s(now_us / 1000, self.select_trusted_offset_ms(agreed_ms)?))
+    }
+
+    fn select_trusted_offset_ms(&self, agreed_ms: i64) -> Option<i64> {
         let trusted_ms = self.trusted_offset_ms?;
         let has_jumped = agreed_ms > trusted_ms.saturating_add(MAX_DRIFT_MS);
-        Some(convert_to_unix_s(now_us / 1000, if has_jumped { trusted_ms } else { agreed_ms }))
+        Some(if has_jumped { trusted_ms } else { agreed_ms })
     }
 
     /// Returns a time that neither a minority of slow clocks nor a backward jump that has not settled makes too early.
     pub fn get_latest_time_s(&self, now_us: u64) -> Option<u32> {
-        let offset_ms = self.upper_offset_ms?.max(self.trusted_offset_ms?);
+        let offset_ms = self.find_latest_offset_ms()?;
         // The peers' readings are late, which could put a stamp before a cutoff that has just passed.
         let offset_ms = offset_ms.max(self.cluster_offset_ms.unwrap_or(offset_ms));
         Some(convert_to_unix_s(now_us / 1000, offset_ms))
+    }
+
+    fn find_latest_offset_ms(&self) -> Option<i64> {
+        Some(self.upper_offset_ms?.max(self.trusted_offset_ms?))
     }
 
     /// Returns a lower bound of [`Self::get_latest_time_s`] that only settled jumps change, and its offset.

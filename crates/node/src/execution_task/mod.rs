@@ -112,6 +112,7 @@ struct Loan {
     /// No operation of a task changes it.
     horizon_s: u32,
     memory_use: MemoryUse,
+    first_deadline_ms: Option<u64>,
 }
 
 /// A state machine that can be lent to an [`ExecutionTask`]. Dereferencing it takes it back.
@@ -127,7 +128,9 @@ impl StateCell {
     pub fn lend(&mut self, range: RangeId, task: &ExecutionTask, contents: &mut TaskContents) {
         let StateMachine { horizon_s, .. } = *self.deref_mut();
         let (index, memory_use) = (contents.states.slots.len(), self.get_memory_use());
-        self.loan = Some(Loan { task: task.clone(), index, horizon_s, memory_use });
+        let first_deadline_ms = self.find_first_deadline_ms();
+        self.loan =
+            Some(Loan { task: task.clone(), index, horizon_s, memory_use, first_deadline_ms });
         contents.states.slots.push(self.state.take());
         contents.states.indexes.insert(range, index);
     }
@@ -146,6 +149,14 @@ impl StateCell {
     /// Returns the memory use without waiting, and so without the executions of the current task.
     pub fn get_memory_use(&self) -> MemoryUse {
         self.loan.as_ref().map_or_else(|| (**self).get_memory_use(), |loan| loan.memory_use)
+    }
+
+    /// Like [`Self::get_memory_use`], for the earliest deadline of a key.
+    pub fn find_first_deadline_ms(&self) -> Option<u64> {
+        match &self.loan {
+            Some(loan) => loan.first_deadline_ms,
+            None => self.find_store()?.find_first_deadline_ms(),
+        }
     }
 
     pub fn into_inner(mut self) -> StateMachine {

@@ -3,7 +3,8 @@
 //! A replica executes whatever was proposed, so this is also how far it can pass its `max_data_bytes`.
 
 use epochkv_kv::{
-    Batch, Command, Condition, MAX_BATCH_RESULT_BYTES, MAX_VALUE_SIZE, Operation, Part, Store,
+    Batch, Command, Condition, LifetimeOperation, MAX_BATCH_RESULT_BYTES, MAX_VALUE_SIZE,
+    Operation, Part, Store,
 };
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -43,7 +44,15 @@ fn hash_key(key: &[u8]) -> u32 {
 /// A put that applies replaces a large value, so only one record keeps it. Puts whose condition fails each keep it, and it
 /// may come from another node's write that this replica has not seen yet.
 fn is_conditional_swap(operation: &Operation) -> bool {
-    matches!(operation, Operation::Put { condition, returns_previous: true, .. } if *condition != Condition::Always)
+    match (operation, operation.find_lifetime_operation()) {
+        (Operation::Put { condition, returns_previous: true, .. }, _)
+        | (_, Some(LifetimeOperation::Put { condition, returns_previous: true, .. })) => {
+            *condition != Condition::Always
+        }
+        // It replaces no value.
+        (_, Some(LifetimeOperation::SetExpiry { returns_previous, .. })) => *returns_previous,
+        _ => false,
+    }
 }
 
 impl WriteCharge {
@@ -96,12 +105,12 @@ impl WriteBudget {
         find_store: impl FnOnce() -> Option<&'a Store>,
         tracks_keys: bool,
     ) -> WriteCharge {
-        let Operation::Put { returns_previous: true, .. } = &command.operation else {
+        if !command.operation.returns_value() {
             return WriteCharge::new(
                 command.get_size(),
                 tracks_keys.then(|| hash_key(&command.key)),
             );
-        };
+        }
         let tracked_key = is_conditional_swap(&command.operation).then(|| hash_key(&command.key));
         let previous_size = self.get_previous_size(&command.key, tracked_key, find_store);
         WriteCharge::with_stored_values(command.get_size(), previous_size, tracked_key)

@@ -185,7 +185,7 @@ impl Node {
 
     /// Returns whether no request is in flight, and [`Self::has_left_epochs`].
     pub fn is_handed_over(&self) -> bool {
-        self.requests.get_count() == 0 && self.has_left_epochs()
+        self.requests.get_count() + self.expiry.holds.get_count() == 0 && self.has_left_epochs()
     }
 
     /// Returns whether no epoch that could do without this node still names it.

@@ -1,10 +1,11 @@
 //! Hands each request, each message of a peer and each result of a job to the part that handles it.
 
-use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId, SwitchMessage};
+use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId, Release, SwitchMessage};
 
 use super::streams::ReceivedProposal;
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
+use crate::expiry::assign_deadlines;
 use crate::format::{FrameHeader, FrameKind, LinkHeader, PeerMessage, RelayPath, StreamItem};
 use crate::job::JobOutcome;
 use crate::network::Peer;
@@ -12,7 +13,7 @@ use crate::proposal_streams::StreamEntry;
 use crate::range::EpochInput;
 use crate::requests::Caller;
 use crate::transfer::{FollowRequest, StreamEvent};
-use crate::{Channel, ClusterVersion, FrameError, JobResult, Node, Request, StateDigest};
+use crate::{Channel, ClusterVersion, FrameError, JobResult, Node, Request, Response, StateDigest};
 
 impl Node {
     /// Takes a request. Exactly one response with `call_id` follows, within the request timeout.
@@ -27,9 +28,20 @@ impl Node {
         client: u32,
         is_ordered: bool,
         call_id: u64,
-        request: Request,
+        mut request: Request,
     ) {
-        self.start_request(request, Caller::Client { client, call_id, is_ordered });
+        if matches!(request, Request::Hold(_)) {
+            let (expiry, mut parts) = self.borrow_expiry();
+            return expiry.holds.start_request(call_id, request, &mut parts);
+        }
+        match assign_deadlines(&mut request, &self.context) {
+            Ok(()) => self.start_request(request, Caller::Client { client, call_id, is_ordered }),
+            Err(refusal) => self.context.outbox.push_response(
+                call_id,
+                Response::Refused(refusal),
+                Release::Immediately,
+            ),
+        }
     }
 
     pub(super) fn start_request(&mut self, request: Request, caller: Caller) {

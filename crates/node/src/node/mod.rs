@@ -34,6 +34,7 @@ use crate::durability::{
     Checkpointer, DigestJobs, PositionFiles, RecoveredNode, SetAsideFiles, recover_node,
 };
 use crate::execution::{Executor, Parallelism};
+use crate::expiry::Expiry;
 use crate::proposal_streams::DueWork;
 use crate::range::{AdjacentEpochs, RangeTable};
 use crate::requests::RequestRouter;
@@ -57,6 +58,7 @@ pub struct Node {
     requests: RequestRouter,
     executor: Executor,
     transactions: Transactions,
+    expiry: Expiry,
     adjacent_epochs: AdjacentEpochs,
     /// The ranges whose replica had requests and was replaced since the last flush. Those must start again.
     ended_ranges: Vec<RangeId>,
@@ -135,6 +137,7 @@ impl Node {
             requests: Default::default(),
             executor: Default::default(),
             transactions: Default::default(),
+            expiry: Default::default(),
             adjacent_epochs,
             ended_ranges: Vec::new(),
             due_work: Vec::new(),
@@ -168,6 +171,17 @@ impl Node {
     fn release_parts(&mut self) {
         let (transactions, mut parts) = self.borrow_transactions();
         transactions.release_parts(&mut parts);
+    }
+
+    /// Returns the state of expiry and holds, with the parts that it uses.
+    fn borrow_expiry(&mut self) -> (&mut Expiry, NodeParts<'_>) {
+        let Self { expiry, ranges, requests, context, .. } = self;
+        (expiry, NodeParts { ranges, requests, context })
+    }
+
+    fn handle_expiry_responses(&mut self) {
+        let (expiry, mut parts) = self.borrow_expiry();
+        expiry.handle_responses(&mut parts);
     }
 
     fn advance_transactions(&mut self) {
@@ -227,6 +241,7 @@ impl Node {
             .min(self.get_next_slice_us())
             .min(self.failure_detector.get_deadline_us())
             .min(self.next_lane_end_us)
+            .min(self.expiry.get_next_deadline_us())
             .min(self.transactions.get_next_deadline_us(&self.context))
             .min(self.donor.get_next_deadline_us());
         let has_outputs = self.executor.needs_flush()
@@ -280,11 +295,14 @@ impl Node {
         } else if self.context.get_time_us() >= self.get_next_slice_us() {
             self.visit_background_ranges();
         }
+        let (expiry, mut parts) = self.borrow_expiry();
+        expiry.start_due_requests(&mut parts);
         self.advance_switches();
         self.schedule_due_ranges();
         self.poll_voters();
         self.context.events.assert_executed();
         self.advance_transactions();
+        self.handle_expiry_responses();
         self.donor.send_snapshots(&mut self.ranges, &mut self.context);
         self.ranges.refresh_totals();
         self.update_memory_use();
@@ -460,6 +478,7 @@ impl Node {
     /// Waits for the tasks of the last flush, and gives the answers that need no sync.
     pub fn finish_executions(&mut self) -> Vec<(u64, crate::Response)> {
         self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
+        self.handle_expiry_responses();
         self.context.outbox.take_responses()
     }
 

@@ -68,6 +68,8 @@ impl Node {
         self.requests.handle_tick(TICK_US, &mut self.ranges, &mut self.context);
         let (transactions, mut parts) = self.borrow_transactions();
         transactions.handle_tick(&mut parts);
+        self.handle_expiry_responses();
+        self.expiry.holds.handle_tick(TICK_US, &mut self.context);
         self.context.exchange_fullness();
         self.maintain_files();
         self.context.monitor_failed_neighbors();

@@ -3,7 +3,7 @@
 //! Every change to a replica goes through the table, which keeps the indexes and sums that make the cost of a flush or a
 //! tick independent of the count of idle replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochkv_consensus::{Closing, Epoch, EpochNumber, KeyInterval, LogPosition, NodeId, RangeId};
@@ -42,6 +42,8 @@ pub(super) struct TableMarks {
     visits: VisitMarks,
     /// The replica's terms in the table's totals.
     counted: RangeTotals,
+    /// The replica's entry in the table's `deadlines`.
+    first_deadline_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -75,6 +77,8 @@ pub(crate) struct RangeTable {
     /// The ranges that were handed out for a change since [`Self::refresh_totals`].
     changed: Vec<RangeId>,
     totals: RangeTotals,
+    /// The earliest deadline of a key in each replica that has one, as of [`Self::refresh_totals`].
+    deadlines: BTreeSet<(u64, RangeId)>,
     link_resets: PeerEvents,
     peer_returns: PeerEvents,
     /// For each node, the count of replicas whose epoch has it as a member.
@@ -98,6 +102,20 @@ impl Range {
             for node in link_resets.take_since(&mut self.marks.reset_sequence) {
                 self.disconnect_node(node);
             }
+        }
+    }
+
+    fn replace_first_deadline(
+        &mut self,
+        new_ms: Option<u64>,
+        deadlines: &mut BTreeSet<(u64, RangeId)>,
+    ) {
+        let old_ms = std::mem::replace(&mut self.marks.first_deadline_ms, new_ms);
+        if old_ms != new_ms {
+            if let Some(old_ms) = old_ms {
+                deadlines.remove(&(old_ms, self.data.id));
+            }
+            deadlines.extend(new_ms.map(|new_ms| (new_ms, self.data.id)));
         }
     }
 
@@ -275,6 +293,8 @@ impl RangeTable {
     pub fn refresh_totals(&mut self) {
         for id in self.changed.drain(..) {
             let Some(range) = self.ranges.get_mut(&id) else { continue };
+            let first_deadline_ms = range.data.durable.state.find_first_deadline_ms();
+            range.replace_first_deadline(first_deadline_ms, &mut self.deadlines);
             let (terms, marks) = (RangeTotals::from_range(range), &mut range.marks);
             self.totals.replace_terms(&marks.counted, &terms);
             (marks.counted, marks.is_changed) = (terms, false);
@@ -282,6 +302,17 @@ impl RangeTable {
                 self.visits.request_urgent_visit(id, &mut marks.visits);
             }
         }
+    }
+
+    /// Returns the earliest deadline of a key in any replica.
+    pub fn find_first_deadline_ms(&self) -> Option<u64> {
+        self.deadlines.first().map(|&(deadline_ms, _)| deadline_ms)
+    }
+
+    /// Iterates over the replicas with a key whose deadline is at most `passed_ms`.
+    pub fn iter_overdue_ranges(&self, passed_ms: u64) -> impl Iterator<Item = RangeId> {
+        let overdue = self.deadlines.iter().take_while(move |entry| entry.0 <= passed_ms);
+        overdue.map(|&(_, id)| id)
     }
 
     /// Returns the members of all ranges, if they may have changed since the last call.
@@ -353,6 +384,7 @@ impl RangeTable {
         let mut range = self.ranges.remove(&id)?;
         range.prepare_mutation(&self.link_resets, &mut self.changed);
         self.totals.replace_terms(&range.marks.counted, &RangeTotals::default());
+        range.replace_first_deadline(None, &mut self.deadlines);
         for node in &range.data.nodes {
             *self.member_counts.get_mut(node).expect("the insertion counted each member") -= 1;
         }

@@ -64,7 +64,7 @@ impl PendingRequest {
     /// Returns whether the request's ID may have been generated from this machine's clock, which may be wrong, or from a
     /// time of the cluster that has since been corrected. If the ID `is_expired`, the node's present time is wrong too.
     fn may_have_local_time(&self, is_expired: bool, context: &NodeContext) -> bool {
-        let Caller::Client { .. } = self.caller else { return false };
+        let (Caller::Client { .. } | Caller::Component { .. }) = self.caller else { return false };
         let Some(expiry_s) = self.find_unbounded_expiry_s() else { return false };
         let own_offset_ms =
             (context.get_wall_ms() as i64).wrapping_sub((context.get_time_us() / 1000) as i64);

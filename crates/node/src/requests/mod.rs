@@ -21,6 +21,7 @@ use self::configuration_entries::ConfigurationEntries;
 use self::pending::PendingTable;
 use self::redirecting_peers::RedirectingPeers;
 pub(crate) use self::routing::get_attempt_timeout_us;
+pub(crate) use self::submission::check_request_version;
 pub(crate) use self::transactions::{InternalResponse, limit_result, refuse_large_result};
 use crate::admission::{Admission, Cycle, Intake, PendingLoad};
 use crate::context::NodeContext;
@@ -51,7 +52,6 @@ pub(crate) enum Caller {
     /// The origin of a transaction, for a [`Request::FindResult`].
     Lookup { token: u64 },
     /// Another part of this node. It is admitted like a client.
-    #[allow(dead_code, reason = "expiry will use it")]
     Component { token: u64 },
 }
 

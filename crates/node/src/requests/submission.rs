@@ -278,6 +278,8 @@ impl RequestRouter {
         };
         let is_accepted = match fullness {
             Fullness::Available => true,
+            // It frees memory, and the expiry of a plain key stores no record.
+            _ if command.operation.is_expiry() => true,
             Fullness::Full => !command.may_grow_data(|| {
                 let store = range.data.durable.state.find_store();
                 store.is_some_and(|store| store.get(&command.key).value.is_some())
@@ -421,7 +423,10 @@ fn start_read(
 }
 
 /// Refuses a request that some node of the cluster could not decode, or that a later version has replaced.
-fn check_request_version(request: &Request, context: &NodeContext) -> Result<(), Refusal> {
+pub(crate) fn check_request_version(
+    request: &Request,
+    context: &NodeContext,
+) -> Result<(), Refusal> {
     let (min_version, version) = (request.get_min_version(), context.get_cluster_version());
     if min_version > version {
         return Err(Refusal::Invalid(format!(

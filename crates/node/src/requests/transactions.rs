@@ -85,7 +85,6 @@ impl RequestRouter {
     }
 
     /// Returns the answers for [`super::Caller::Component`].
-    #[allow(dead_code, reason = "expiry will use it")]
     pub fn take_component_responses(&mut self) -> Vec<InternalResponse> {
         std::mem::take(&mut self.component_responses)
     }

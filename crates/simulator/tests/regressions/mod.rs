@@ -7,6 +7,7 @@ mod contention;
 mod damaged_files;
 mod directory;
 mod disks;
+mod expiry;
 mod forwarding;
 mod forwarding_in_moves;
 mod full_disk_images;

@@ -1,0 +1,229 @@
+//! Ends the keys and holds whose deadlines have passed.
+//!
+//! It reads the deadlines from the stores, and starts a request for each overdue key until that has left its store. So a
+//! lost request, a switch and a restart need no rule. At each multiple of the return interval a *sweep* covers all overdue
+//! keys. Between sweeps, only plain keys that have just become due are deleted.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use epochkv_consensus::{MAX_MEMBERS, NodeId, RangeId};
+use epochkv_kv::{
+    Command, ExpiringKey, Hold, LifetimeOperation, ReadResult, TransactionStatus, WriteStatus,
+    format_request_id,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use super::{TIMER_TOKEN_FLAG, get_next_return_us};
+use crate::context::NodeContext;
+use crate::range::Range;
+use crate::requests::{Caller, InternalResponse};
+use crate::transactions::NodeParts;
+use crate::{Request, Response};
+
+/// The shortest time between two runs.
+const MIN_RUN_INTERVAL_US: u64 = 10_000;
+/// The most requests that one run starts. It bounds the delay of the node's other requests.
+const MAX_RUN_REQUEST_COUNT: usize = 4096;
+/// The most index entries that one run reads.
+const MAX_RUN_ENTRY_COUNT: usize = 65_536;
+/// The time after an answer until its key may expire again. The store shows a transaction only after the drain.
+const REPETITION_DELAY_US: u64 = 1_500_000;
+/// The time for which one member is responsible for an overdue key. It may be unable to act without being suspected.
+const TURN_DURATION_MS: u64 = 5_000;
+
+#[derive(Debug, Default)]
+pub(super) struct ExpiryTimer {
+    /// The keys of the unanswered requests, by token.
+    running: FxHashMap<u64, ExpiringKey>,
+    /// The keys of the answered requests, each with the monotonic time from which it may expire again.
+    answered: VecDeque<(u64, ExpiringKey)>,
+    /// The keys in `running` and `answered`.
+    started: FxHashSet<ExpiringKey>,
+    last_token: u64,
+    /// Where the last sweep has reached its limits. Keys that cannot expire must not keep the later ones from it.
+    sweep_cursor: Option<(RangeId, ExpiringKey)>,
+    /// The Unix time of the last run.
+    passed_ms: u64,
+    last_run_us: u64,
+    /// `None` while no key is overdue.
+    next_sweep_us: Option<u64>,
+    /// `None` while no key has a deadline.
+    next_run_us: Option<u64>,
+}
+
+/// What one run may still do, and what it has selected.
+struct Run {
+    passed_ms: u64,
+    is_sweep: bool,
+    max_key_count: usize,
+    entry_count: usize,
+    keys: Vec<(ExpiringKey, ReadResult)>,
+}
+
+impl ExpiryTimer {
+    pub fn get_next_deadline_us(&self) -> u64 {
+        self.next_run_us.unwrap_or(u64::MAX)
+    }
+
+    pub fn start_due_expiries(&mut self, parts: &mut NodeParts) {
+        let (now_us, clock) = (parts.context.get_time_us(), parts.context.get_wall_clock());
+        while let Some((_, key)) = self.answered.pop_front_if(|(until_us, _)| *until_us <= now_us) {
+            self.started.remove(&key);
+        }
+        self.next_run_us = None;
+        let next_sweep_us = self.next_sweep_us.take();
+        let Some(first_ms) = parts.ranges.find_first_deadline_ms() else { return };
+        let Some((passed_ms, id_time_ms)) =
+            clock.get_trusted_ms(now_us).zip(clock.get_request_id_time_ms(now_us))
+        else {
+            return;
+        };
+        if first_ms > passed_ms {
+            self.next_run_us =
+                Some(now_us.saturating_add((first_ms - passed_ms).saturating_mul(1000)));
+            return;
+        }
+        let is_sweep = next_sweep_us.is_some_and(|at_us| at_us <= now_us);
+        if is_sweep || now_us >= self.last_run_us + MIN_RUN_INTERVAL_US {
+            for (key, state) in self.select_keys(passed_ms, is_sweep, parts) {
+                self.start_expiry(key, &state, id_time_ms, parts);
+            }
+            (self.passed_ms, self.last_run_us) = (passed_ms, now_us);
+        }
+        let next_sweep_us = next_sweep_us
+            .filter(|_| !is_sweep)
+            .unwrap_or_else(|| get_next_return_us(parts.context));
+        self.next_sweep_us = Some(next_sweep_us);
+        self.next_run_us = Some(next_sweep_us.min(self.last_run_us + MIN_RUN_INTERVAL_US));
+    }
+
+    /// Returns the keys that this run expires, with their states.
+    fn select_keys(
+        &mut self,
+        passed_ms: u64,
+        is_sweep: bool,
+        parts: &NodeParts,
+    ) -> Vec<(ExpiringKey, ReadResult)> {
+        // Expiries pass admission control, so they must leave most of the router's table to the clients.
+        let max_running_count = parts.context.get_settings().max_pending_requests.div_ceil(4);
+        let max_key_count =
+            max_running_count.saturating_sub(self.running.len()).min(MAX_RUN_REQUEST_COUNT);
+        let mut run = Run { passed_ms, is_sweep, max_key_count, entry_count: 0, keys: Vec::new() };
+        let cursor = self.sweep_cursor.take_if(|_| is_sweep);
+        let mut ids = Vec::from_iter(parts.ranges.iter_overdue_ranges(passed_ms));
+        let first_id = cursor.as_ref().map(|&(id, _)| id);
+        ids.sort_unstable_by_key(|&id| (Some(id) < first_id, id));
+        let first = ExpiringKey {
+            deadline_ms: if is_sweep { 0 } else { self.passed_ms + 1 },
+            key: Bytes::new(),
+        };
+        for range in ids.into_iter().filter_map(|id| parts.ranges.find(id)) {
+            let start = cursor
+                .as_ref()
+                .filter(|(id, _)| *id == range.data.id)
+                .map_or(&first, |(_, key)| key);
+            if let Some(next) = self.select_range_keys(range, start, &mut run, parts.context) {
+                if is_sweep {
+                    self.sweep_cursor = Some((range.data.id, next));
+                }
+                break;
+            }
+        }
+        run.keys
+    }
+
+    /// Adds the overdue keys of `range` from `start` on to `run`. Returns the first one that is beyond its limits.
+    fn select_range_keys(
+        &self,
+        range: &Range,
+        start: &ExpiringKey,
+        run: &mut Run,
+        context: &NodeContext,
+    ) -> Option<ExpiringKey> {
+        let is_usable = range.is_serving() || range.is_about_to_serve();
+        let store = range.data.durable.state.find_store().filter(|_| is_usable)?;
+        let members = list_running_members(range, context);
+        for entry in store.iter_expiring_keys(start) {
+            let overdue_ms = run.passed_ms.checked_sub(entry.deadline_ms)?;
+            if run.keys.len() >= run.max_key_count || run.entry_count >= MAX_RUN_ENTRY_COUNT {
+                return Some(entry);
+            }
+            run.entry_count += 1;
+            let turn = xxh3_64(&entry.key).wrapping_add(overdue_ms / TURN_DURATION_MS);
+            if members[(turn % members.len() as u64) as usize] == context.get_own_id()
+                && !self.started.contains(&entry)
+            {
+                let state = store.get(&entry.key);
+                if run.is_sweep || !state.lifetime.is_hold() {
+                    run.keys.push((entry, state));
+                }
+            }
+        }
+        None
+    }
+
+    fn start_expiry(
+        &mut self,
+        entry: ExpiringKey,
+        state: &ReadResult,
+        id_time_ms: u64,
+        parts: &mut NodeParts,
+    ) {
+        self.last_token += 1;
+        let (token, context) = (self.last_token | TIMER_TOKEN_FLAG, &*parts.context);
+        let identity = [context.get_own_id().0.into(), context.get_boot().0, token];
+        let random = xxh3_128(identity.map(u64::to_le_bytes).as_flattened());
+        let (key, request_id) = (entry.key.clone(), format_request_id(id_time_ms, random));
+        let passed_ms = entry.deadline_ms;
+        let request = match Hold::from_state(state) {
+            Some((hold, _)) => {
+                let hold_id = hold.hold_id.clone();
+                Request::Transaction(Hold::create_returning_transaction(
+                    key,
+                    request_id,
+                    hold_id,
+                    Some(hold),
+                    Some(passed_ms),
+                ))
+            }
+            None => Request::Write(Command {
+                key,
+                request_id,
+                operation: LifetimeOperation::Expire { passed_ms }.into(),
+            }),
+        };
+        self.started.insert(entry.clone());
+        self.running.insert(token, entry);
+        parts.requests.start_request(
+            request,
+            Caller::Component { token },
+            parts.ranges,
+            parts.context,
+        );
+    }
+
+    pub fn handle_response(&mut self, answer: InternalResponse, context: &mut NodeContext) {
+        let key = self.running.remove(&answer.token).expect("each request has one answer");
+        context.count_event(match answer.response {
+            Response::Write(result) if result.status == WriteStatus::Applied => "key_expired",
+            Response::Transaction(result) if result.status == TransactionStatus::Applied => {
+                "hold_expired"
+            }
+            Response::Write(_) | Response::Transaction(_) => "expiry_without_effect",
+            _ => "expiry_failed",
+        });
+        self.answered.push_back((context.get_time_us() + REPETITION_DELAY_US, key));
+    }
+}
+
+/// Returns the members that share the overdue keys of `range`. This node is one of them.
+fn list_running_members(range: &Range, context: &NodeContext) -> SmallVec<[NodeId; MAX_MEMBERS]> {
+    let is_running = |&(index, node): &(_, NodeId)| {
+        node == context.get_own_id()
+            || (range.data.named_members.contains(index) && !context.links.is_suspected(node))
+    };
+    (0..).zip(range.data.nodes.iter().copied()).filter(is_running).map(|(_, node)| node).collect()
+}

@@ -1,0 +1,352 @@
+//! Deadlines and holds through switches, restarts, stalls, wrong clocks and full nodes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_kv::{
+    Command, Condition, Expiry, ExpiryCondition, HoldAction, HoldLeg, HoldRequest,
+    LifetimeOperation, Operation, ReadResult, WriteStatus, parse_counter,
+};
+use epochkv_node::{Request, Response};
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, TransactionKind};
+
+use super::scripts::*;
+
+const PROTOCOLS: [PinnedProtocol; 3] =
+    [LEADER, PinnedProtocol::Timestamp, PinnedProtocol::Dependency];
+const CAPACITY: i64 = 10_000;
+const POLL_INTERVAL_MS: u64 = 100;
+/// When the first key or hold gets its deadline. The legs exist by then, and have their own range.
+const CREATION_MS: u64 = 5_000;
+
+fn send_request(time_ms: u64, node: u32, request: Request) -> Script {
+    create_script(time_ms, Action::Send(NodeId(node), request))
+}
+
+fn send_write(time_ms: u64, key: &'static str, operation: impl Into<Operation>) -> Script {
+    let request_id = format!("write-{key}-{time_ms}").into();
+    send_request(
+        time_ms,
+        5,
+        Request::Write(Command { key: key.into(), request_id, operation: operation.into() }),
+    )
+}
+
+fn send_expiring_put(time_ms: u64, expiry: Expiry) -> Script {
+    let (value, condition) = ("1".into(), Condition::Always);
+    send_write(
+        time_ms,
+        "lock",
+        LifetimeOperation::Put { value, condition, returns_previous: false, expiry },
+    )
+}
+
+fn send_hold_request(time_ms: u64, index: u64, request_id: &str, action: HoldAction) -> Script {
+    let (key, request_id) =
+        (format!("hold/{index}").into(), format!("{request_id}-{index}").into());
+    send_request(time_ms, 5, Request::Hold(HoldRequest { key, request_id, action }.into()))
+}
+
+/// Creates the hold with the ID `create-{index}`.
+fn create_hold(time_ms: u64, index: u64, ttl_ms: u64) -> Script {
+    let legs = ["leg/1", "leg/2"].map(|key| HoldLeg { key: key.into(), amount: 2 }).into();
+    send_hold_request(time_ms, index, "create", HoldAction::Create { legs, ttl_ms })
+}
+
+fn get_first_hold_id() -> Bytes {
+    "create-0".into()
+}
+
+fn poll_key(key: &'static str, times_ms: Range<u64>) -> Script {
+    let times_ms = times_ms.step_by(POLL_INTERVAL_MS as usize);
+    times_ms.flat_map(|time_ms| send_request(time_ms + 1, 5, Request::Get(key.into()))).collect()
+}
+
+/// Runs `parts` after the creation of two legs.
+fn run_script(protocol: PinnedProtocol, parts: &[Script]) -> RunReport {
+    let add_capacity = Operation::Add { delta: CAPACITY, min: None, max: None, if_present: false };
+    let preparation = [
+        send_command(START_MS, 5, create_split("leg")),
+        send_write(START_MS + 1_500, "leg/1", add_capacity.clone()),
+        send_write(START_MS + 1_500, "leg/2", add_capacity),
+    ];
+    let scenario = create_idle_scenario(protocol, &[preparation.concat(), parts.concat()]);
+    // The simulator's own reads then recognize a hold.
+    run_passing_scenario(Scenario { transactions: vec![TransactionKind::Hold], ..scenario })
+}
+
+/// Returns the answered reads, each with the time of its answer.
+fn list_reads(report: &RunReport) -> Vec<(u64, &ReadResult)> {
+    let calls = report.scripted_requests.iter().zip(&report.scripted_responses);
+    let reads = calls.filter_map(|(request, response)| match response {
+        Some(Response::Get(state)) => Some(((request.time_us + request.latency_us?) / 1000, state)),
+        _ => None,
+    });
+    reads.collect()
+}
+
+fn list_hold_statuses(report: &RunReport) -> Vec<WriteStatus> {
+    let statuses = report.scripted_responses.iter().filter_map(|response| match response {
+        Some(Response::Hold(result)) => Some(result.status),
+        _ => None,
+    });
+    statuses.collect()
+}
+
+/// Asserts that the reads have the value `expected` from a time within `times_ms` on, and not before it.
+#[track_caller]
+fn assert_change_time(report: &RunReport, expected: Option<i64>, times_ms: Range<u64>) {
+    let reads = list_reads(report);
+    let has_changed = |(_, state): &(u64, &ReadResult)| {
+        state.value.as_deref().and_then(parse_counter) == expected
+    };
+    let index = reads
+        .iter()
+        .position(has_changed)
+        .unwrap_or_else(|| panic!("the last read is {:?}", reads.last()));
+    assert!(
+        times_ms.contains(&reads[index].0),
+        "the change at {} ms is outside {times_ms:?}",
+        reads[index].0
+    );
+    assert!(reads[index..].iter().all(has_changed), "{:?}", &reads[index..]);
+}
+
+#[test]
+fn hold_ends_at_its_time_through_restarts() {
+    for protocol in PROTOCOLS {
+        let restarts = (1..=3).flat_map(|node| {
+            inject_fault(
+                CREATION_MS + 3_000 * u64::from(node) - 1_500,
+                &[node],
+                NodeFault::PowerLoss,
+                500,
+            )
+        });
+        let script = [
+            create_hold(CREATION_MS, 0, 10_000),
+            restarts.collect(),
+            poll_key("leg/1", 6_000..18_000),
+        ];
+        assert_change_time(&run_script(protocol, &script), Some(CAPACITY), 15_000..16_000);
+    }
+}
+
+#[test]
+fn idle_cluster_expires_keys_and_holds_after_a_restart_of_all_nodes() {
+    let script = [
+        create_hold(CREATION_MS, 0, 10_000),
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(10_000)),
+        inject_fault(7_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 500),
+        poll_key("leg/2", 15_600..15_700),
+    ];
+    let report = run_script(LEADER, &script);
+    assert_change_time(&report, Some(CAPACITY), 15_000..16_000);
+    assert_eq!(
+        ["hold_expired", "key_expired"].map(|name| report.load_counters.get_count(name)),
+        [1, 1]
+    );
+}
+
+#[test]
+fn delayed_expiry_leaves_an_extended_hold() {
+    let mut ineffective_count = 0;
+    for stalled_node in 1..=4 {
+        let holds = (0..16).flat_map(|index| {
+            let extension =
+                HoldAction::Extend { hold_id: format!("create-{index}").into(), ttl_ms: 8_000 };
+            [
+                create_hold(CREATION_MS, index, 3_000),
+                send_hold_request(7_990, index, "extend", extension),
+            ]
+            .concat()
+        });
+        let delays = (1..=5).filter(|&node| node != stalled_node).flat_map(|node| {
+            let set_delay = |time_ms, delay_us| {
+                create_script(
+                    time_ms,
+                    Action::DelayLink(NodeId(node), NodeId(stalled_node), delay_us),
+                )
+            };
+            [set_delay(7_900, 500_000), set_delay(9_000, 0)].concat()
+        });
+        let stall = inject_fault(7_950, &[stalled_node], NodeFault::DiskStall, 900);
+        let report = run_script(
+            LEADER,
+            &[holds.collect(), delays.collect(), stall, poll_key("leg/1", 6_000..18_000)],
+        );
+        let extended_count = list_hold_statuses(&report)[16..]
+            .iter()
+            .filter(|&&status| status == WriteStatus::Applied)
+            .count();
+        assert_ne!(extended_count, 0);
+        let reads = list_reads(&report);
+        let (_, state) = reads.iter().rfind(|(time_ms, _)| *time_ms < 15_990).unwrap();
+        assert_eq!(
+            state.value.as_deref().and_then(parse_counter),
+            Some(CAPACITY - 2 * extended_count as i64)
+        );
+        assert_change_time(&report, Some(CAPACITY), 15_990..17_000);
+        ineffective_count += report.load_counters.get_count("expiry_without_effect");
+    }
+    assert_ne!(ineffective_count, 0);
+}
+
+#[test]
+fn holds_of_a_rush_return_their_units_once() {
+    let holds = (0..300).flat_map(|index| create_hold(CREATION_MS + index, index, 3_000));
+    let report =
+        run_script(PinnedProtocol::Timestamp, &[holds.collect(), poll_key("leg/1", 6_000..11_000)]);
+    assert_change_time(&report, Some(CAPACITY), 8_300..9_000);
+    let counts =
+        ["hold_expired", "expiry_without_effect"].map(|name| report.load_counters.get_count(name));
+    assert_eq!(counts, [300, 0]);
+}
+
+#[test]
+fn lost_expiry_is_repeated() {
+    for protocol in PROTOCOLS {
+        let holds = (0..16).flat_map(|index| create_hold(CREATION_MS, index, 3_000));
+        // No range has a majority for longer than the request timeout.
+        let partition = [
+            cut_links(7_990, &[1, 2], &[3, 4, 5], 8_000),
+            cut_links(7_990, &[3, 4], &[1, 2, 5], 8_000),
+            cut_links(7_990, &[5], &[1, 2, 3, 4], 8_000),
+        ];
+        let report = run_script(
+            protocol,
+            &[holds.collect(), partition.concat(), poll_key("leg/1", 21_000..21_100)],
+        );
+        assert_change_time(&report, Some(CAPACITY), 21_000..22_000);
+        assert_ne!(report.load_counters.get_count("expiry_failed"), 0);
+    }
+}
+
+#[test]
+fn late_replica_keeps_the_deadline() {
+    let script = [
+        inject_fault(CREATION_MS - 1_000, &[2], NodeFault::Pause, 9_000),
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(10_000)),
+        inject_fault(14_000, &[1], NodeFault::Kill, 5_000),
+        poll_key("lock", 7_000..18_000),
+    ];
+    let report = run_script(pin_leader_to_node_1(), &script);
+    assert_change_time(&report, None, 15_000..16_500);
+    let deadlines = Vec::from_iter(
+        list_reads(&report).iter().filter_map(|(_, state)| state.lifetime.find_deadline()),
+    );
+    assert!(
+        deadlines.iter().all(|deadline| *deadline == deadlines[0] && deadline.ttl_ms == 10_000)
+    );
+}
+
+#[test]
+fn paused_replica_does_not_expire_a_persisted_key() {
+    for paused_node in 1..=4 {
+        let (expiry, condition) = (Expiry::Never, ExpiryCondition::Always);
+        let script = [
+            send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(4_000)),
+            inject_fault(6_000, &[paused_node], NodeFault::Pause, 4_000),
+            send_write(
+                8_900,
+                "lock",
+                LifetimeOperation::SetExpiry { expiry, condition, returns_previous: false },
+            ),
+            create_script(16_000, Action::CheckValue("lock", "1")),
+        ];
+        run_script(PinnedProtocol::Timestamp, &script);
+    }
+}
+
+#[test]
+fn busy_counter_expires() {
+    let increment = Operation::Add { delta: 1, min: None, max: None, if_present: true };
+    let increments = (5_100..9_000)
+        .step_by(10)
+        .flat_map(|time_ms| send_write(time_ms, "lock", increment.clone()));
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(3_000)),
+        increments.collect(),
+        poll_key("lock", 6_000..9_000),
+    ];
+    assert_change_time(&run_script(PinnedProtocol::Timestamp, &script), None, 8_000..8_300);
+}
+
+#[test]
+fn minority_of_wrong_clocks_changes_no_deadline() {
+    for offset_ms in [-3_600_000, -10_000, 10_000, 3_600_000] {
+        // Node 5 takes the requests.
+        let offsets = [1, 5]
+            .map(|node| create_script(START_MS, Action::SetWallOffset(NodeId(node), offset_ms)));
+        let holds = (0..16).flat_map(|index| create_hold(CREATION_MS, index, 3_000));
+        let script = [offsets.concat(), holds.collect(), poll_key("leg/1", 6_000..10_000)];
+        let report = run_script(LEADER, &script);
+        assert_change_time(&report, Some(CAPACITY), 8_000..8_700);
+        let reads = list_reads(&report);
+        assert!(
+            reads.iter().all(|(time_ms, state)| *time_ms >= 8_000 || *state == reads[0].1),
+            "{reads:?}"
+        );
+    }
+}
+
+#[test]
+fn full_nodes_expire_keys_and_holds() {
+    let reports =
+        (1..=5).flat_map(|node| create_script(6_000, Action::ReportDiskFull(NodeId(node), true)));
+    let recoveries =
+        (1..=5).flat_map(|node| create_script(10_000, Action::ReportDiskFull(NodeId(node), false)));
+    let script = [
+        create_hold(CREATION_MS, 0, 3_000),
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(3_000)),
+        reports.collect(),
+        poll_key("leg/1", 6_000..10_000),
+        recoveries.collect(),
+    ];
+    let report = run_script(LEADER, &script);
+    assert_change_time(&report, Some(CAPACITY), 8_000..8_700);
+    assert_eq!(
+        ["key_expired", "expiry_failed"].map(|name| report.load_counters.get_count(name)),
+        [1, 0]
+    );
+}
+
+#[test]
+fn retry_of_a_release_gets_the_original_result() {
+    use WriteStatus::{Applied, HoldReleased, NotFound};
+    let release = HoldAction::Release { hold_id: get_first_hold_id() };
+    for protocol in PROTOCOLS {
+        let script = [
+            send_hold_request(CREATION_MS - 500, 0, "early", release.clone()),
+            create_hold(CREATION_MS, 0, 60_000),
+            send_hold_request(5_500, 0, "early", release.clone()),
+            send_hold_request(6_500, 0, "release", release.clone()),
+            send_hold_request(6_900, 0, "release", release.clone()),
+            send_hold_request(9_000, 0, "release", release.clone()),
+            send_hold_request(9_100, 0, "second", release.clone()),
+            send_hold_request(
+                9_200,
+                0,
+                "confirm",
+                HoldAction::Confirm { hold_id: get_first_hold_id() },
+            ),
+            send_hold_request(9_300, 0, "show", HoldAction::Show),
+            poll_key("leg/2", 5_500..10_000),
+        ];
+        let report = run_script(protocol, &script);
+        let expected = [
+            NotFound,
+            Applied,
+            NotFound,
+            Applied,
+            Applied,
+            Applied,
+            HoldReleased,
+            HoldReleased,
+            HoldReleased,
+        ];
+        assert_eq!(list_hold_statuses(&report), expected);
+        assert_change_time(&report, Some(CAPACITY), 6_500..7_100);
+    }
+}
