@@ -190,19 +190,25 @@ impl WriteBudget {
         range_log_bytes: usize,
         settings: &Settings,
     ) -> bool {
-        let (budget_bytes, log_bytes) =
-            (settings.get_buffer_budget_bytes(), range_log_bytes + self.log_bytes);
-        match charge.large_bytes {
-            0 => log_bytes < 2 * budget_bytes,
-            _ => {
-                // Unqueued writes would take any room before the queued ones, so a quarter of a window is reserved.
-                let window_bytes = settings.get_write_window_bytes();
-                log_bytes < budget_bytes
-                    && self.large_bytes < 2 * window_bytes
-                    && (!charge.is_unqueued
-                        || self.unqueued_bytes < 2 * window_bytes - window_bytes / 4)
-            }
-        }
+        // Unqueued writes would take any room before the queued ones, so a quarter of a window is reserved.
+        let has_window_room = |window_bytes: usize| {
+            self.large_bytes < 2 * window_bytes
+                && (!charge.is_unqueued
+                    || self.unqueued_bytes < 2 * window_bytes - window_bytes / 4)
+        };
+        self.has_log_room(charge, range_log_bytes, settings)
+            && (charge.large_bytes == 0 || has_window_room(settings.get_write_window_bytes()))
+    }
+
+    /// Like [`Self::has_room`], for a part. The window of its origin has admitted it already.
+    pub fn has_log_room(
+        &self,
+        charge: WriteCharge,
+        range_log_bytes: usize,
+        settings: &Settings,
+    ) -> bool {
+        let budget_count = if charge.large_bytes == 0 { 2 } else { 1 };
+        range_log_bytes + self.log_bytes < budget_count * settings.get_buffer_budget_bytes()
     }
 
     pub fn add_charge(&mut self, charge: WriteCharge) {

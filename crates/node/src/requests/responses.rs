@@ -109,7 +109,7 @@ impl RequestRouter {
     }
 
     /// A reply stays in its link until the peer acknowledges it, so a peer's room also depends on the links.
-    fn has_room_for(&self, recipient: Recipient, context: &NodeContext) -> bool {
+    pub(super) fn has_room_for(&self, recipient: Recipient, context: &NodeContext) -> bool {
         let has_link_room = |node| {
             let peers = context
                 .links

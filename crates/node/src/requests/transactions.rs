@@ -4,7 +4,7 @@
 //! in `transactions` runs its attempts: the router would send a part twice, and the rejected duplicate would vote void.
 
 use bytes::Bytes;
-use epochkv_consensus::Release;
+use epochkv_consensus::{NodeId, Release};
 use epochkv_kv::{
     MAX_TRANSACTION_RESULT_BYTES, Part, PartAnswer, Transaction, TransactionResult,
     TransactionStatus,
@@ -16,9 +16,9 @@ use super::{Location, PendingRequest, RequestRouter};
 use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::PartRefusal;
-use crate::memory::Fullness;
+use crate::memory::{Fullness, Recipient};
 use crate::range::Range;
-use crate::{Refusal, Request, Response};
+use crate::{Refusal, Request, Response, SMALL_PAYLOAD_BYTES};
 
 /// The answer to a request that a part of this node has started.
 #[derive(Debug)]
@@ -111,7 +111,7 @@ impl RequestRouter {
         }
     }
 
-    pub fn record_dependency(&mut self, node: epochkv_consensus::NodeId) {
+    pub fn record_dependency(&mut self, node: NodeId) {
         self.admission.record_dependency(node);
     }
 
@@ -138,11 +138,27 @@ impl RequestRouter {
         let (budget, state) = (&self.pending.write_budget, &range.data.durable.state);
         let charge = budget.compute_part_charge(part, || state.find_store());
         let log_bytes = range.replica.get_log().get_payload_bytes();
-        if !budget.has_room(charge, log_bytes, context.get_settings()) {
+        if !budget.has_log_room(charge, log_bytes, context.get_settings()) {
             return Err(PartRefusal::Refused(Refusal::Overloaded));
         }
         self.check_part(range, part, context).map_err(PartRefusal::Refused)?;
         Ok(encode_part_payload(part, first_use_s, context))
+    }
+
+    /// Counts the values of `size` that the parts of one attempt will report to `origin`, if the links have room for them.
+    pub fn reserve_report_room(
+        &mut self,
+        origin: NodeId,
+        size: usize,
+        context: &NodeContext,
+    ) -> Result<(), Refusal> {
+        if size > SMALL_PAYLOAD_BYTES {
+            self.has_room_for(Recipient::Peer(origin), context)
+                .then_some(())
+                .ok_or(Refusal::Overloaded)?;
+            self.response_budget.record_response(Recipient::Peer(origin), size);
+        }
+        Ok(())
     }
 
     /// Like [`Self::check_write`], for a part.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use epochkv_consensus::{MemberIndex, NodeId, Proposal, ProposalRefusal, RangeId, Timestamp};
-use epochkv_kv::{Attempt, AttemptStatus};
+use epochkv_kv::{Attempt, AttemptStatus, MAX_TRANSACTION_RESULT_BYTES, Part};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -16,6 +16,7 @@ use crate::Refusal;
 use crate::context::NodeContext;
 use crate::format::{MAX_LEAD_US, PartRefusal, PartSubmission, TransactionMessage};
 use crate::range::{Range, RangeTable};
+use crate::requests::refuse_large_result;
 use crate::state_machine::PART_REQUEST_NUMBER;
 
 #[derive(Debug, Default)]
@@ -86,13 +87,24 @@ impl Proposer {
     /// Checks all parts before it proposes one, so that they do not count as load against each other.
     fn release_first_attempt(&mut self, parts: &mut NodeParts) {
         let (&(attempt, _), _) = self.held.first_key_value().expect("a part is due");
-        let mut proposals = SmallVec::<[_; 4]>::new();
+        let (mut proposals, mut value_bytes, mut is_read_only) =
+            (SmallVec::<[_; 4]>::new(), 0, false);
         while let Some(entry) = self.held.first_entry().filter(|entry| entry.key().0 == attempt) {
             let submission = entry.remove();
             self.held_bytes -= get_held_size(&submission);
+            value_bytes += estimate_returned_bytes(&submission.part, parts.ranges);
+            is_read_only = submission.part.is_read_part();
             proposals.push((submission.part_index, prepare_proposal(attempt, &submission, parts)));
         }
+        // Each replica would copy all these values before the origin could refuse them.
+        let room = match is_read_only && value_bytes > MAX_TRANSACTION_RESULT_BYTES {
+            true => Err(refuse_large_result()),
+            false => {
+                parts.requests.reserve_report_room(attempt.origin_node, value_bytes, parts.context)
+            }
+        };
         for (part_index, proposal) in proposals {
+            let proposal = room.clone().map_err(PartRefusal::Refused).and(proposal);
             if let Err(refusal) =
                 proposal.and_then(|proposal| propose_part(attempt.stamp, proposal, parts))
             {
@@ -117,6 +129,17 @@ fn get_held_size(submission: &PartSubmission) -> usize {
     size_of_val(submission)
         + size_of_val(&submission.part.operations[..])
         + submission.part.get_size()
+}
+
+/// Returns the present size of the value that `part` returns. A replica that does not serve may have an obsolete one.
+fn estimate_returned_bytes(part: &Part, ranges: &RangeTable) -> usize {
+    let find_size = || {
+        part.operations.iter().find(|item| item.operation.returns_value())?;
+        let range =
+            ranges.find(ranges.find_id_by_key(&part.key)?).filter(|range| range.is_serving())?;
+        Some(range.data.durable.state.find_store()?.get(&part.key).value?.len())
+    };
+    find_size().unwrap_or(0)
 }
 
 fn send_refusal(

@@ -10,8 +10,10 @@
 //! | `recovery` | Overdue parts and failed proposers |
 //! | `proposers` | The proposer of each range, and the wait for an unavailable one |
 //! | `lead` | The distance between the clock and a stamp |
+//! | `contention` | The common stamps of returns to sold-out counters |
 
 mod attempt;
+mod contention;
 mod lead;
 mod proposers;
 mod recovery;
@@ -19,11 +21,12 @@ mod reports;
 
 use bytes::Bytes;
 use epochkv_consensus::{NodeId, Release, Timestamp};
-use epochkv_kv::{Attempt, TransactionStatus};
+use epochkv_kv::{Attempt, TransactionStatus, WriteStatus};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::attempt::{AttemptState, PartProgress, PartState, Verdict};
+use self::contention::SoldOutKeys;
 use self::lead::LeadTable;
 use self::proposers::{NoProposer, ProposerTable, report_unrouted_key};
 pub(super) use self::reports::VoidPart;
@@ -99,6 +102,7 @@ pub(super) struct Origin {
     ready: Vec<u64>,
     proposers: ProposerTable,
     leads: LeadTable,
+    sold_out_keys: SoldOutKeys,
     /// The sum of [`PendingTransaction::result_bytes`].
     result_bytes: usize,
     /// The moving average of the time from a stamp to the answer.
@@ -195,7 +199,8 @@ impl Origin {
         }
         let clock = context.links.get_clock(now_us);
         let earliest = (clock.0 + u64::from(lead_us)).max(pending.last_stamp.0 + 1);
-        let stamp = Timestamp(earliest.next_multiple_of(STAMP_MODULUS) + self.region_index.0);
+        let aligned = earliest.next_multiple_of(self.sold_out_keys.get_alignment_us(transaction));
+        let stamp = Timestamp(aligned.next_multiple_of(STAMP_MODULUS) + self.region_index.0);
         let (attempt, due_at_us) =
             (pending.create_attempt(stamp, context), now_us + stamp.0 - clock.0);
         let stamp_lead_us = (stamp.0 - clock.0).min(MAX_LEAD_US.into()) as u32;
@@ -303,8 +308,14 @@ impl Origin {
         let attempt = pending.attempts.remove(index);
         let latency_us = parts.context.get_time_us().saturating_sub(attempt.due_at_us);
         self.mean_latency_us = (63 * self.mean_latency_us + latency_us) / 64;
-        let response =
-            limit_result(transaction, transaction.create_result(status, attempt.into_answers()));
+        let result = transaction.create_result(status, attempt.into_answers());
+        for (index, _) in
+            result.iter_failures().filter(|&(_, status)| status == WriteStatus::OutOfBounds)
+        {
+            self.sold_out_keys
+                .record_failure(&transaction.operations[index].key, parts.context.get_time_us());
+        }
+        let response = limit_result(transaction, result);
         // As for a plain write, the attempt that answers counts as open.
         parts
             .requests

@@ -96,6 +96,7 @@ impl Origin {
         let (now_us, requests) = (parts.context.get_time_us(), &*parts.requests);
         let is_pending = |request_number| requests.find_request(request_number).is_some();
         self.proposers.handle_tick(is_pending, now_us);
+        self.sold_out_keys.handle_tick(now_us);
         if self.transactions.is_empty() {
             return self.transactions.shrink_to_fit();
         }
