@@ -19,6 +19,8 @@ pub enum ConfigQuery {
     RangePage(Bytes),
     /// Gives [`ConfigAnswer::RangesWithMoves`] for the same page. It needs cluster version 4.
     RangePageWithMoves(Bytes),
+    /// Gives [`ConfigAnswer::RangesWithTargets`] for the same page. It needs cluster version 5.
+    RangePageWithTargets(Bytes),
 }
 
 /// The answer to a [`ConfigQuery`].
@@ -34,6 +36,8 @@ pub enum ConfigAnswer {
     /// Latest recorded epochs in key order, each with an upper bound on the change IDs of its range's unrecorded moves.
     /// No such move can follow an epoch whose `last_change_id` has reached that bound.
     RangesWithMoves(Vec<(Epoch, u64)>),
+    /// Latest recorded epochs in key order, and the nodes to which an unrecorded move may have added one of their ranges.
+    RangesWithTargets(Vec<Epoch>, Vec<(epochkv_types::RangeId, Vec<epochkv_types::NodeId>)>),
 }
 
 /// A recorded epoch.

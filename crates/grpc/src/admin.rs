@@ -141,7 +141,9 @@ impl Admin for AdminService {
         match self.get_node().query_configuration(query).await {
             epochkv_node::Response::Query(answer) => {
                 let entry_count = match &*answer {
-                    ConfigAnswer::Ranges(ranges) => ranges.len(),
+                    ConfigAnswer::Ranges(ranges) | ConfigAnswer::RangesWithTargets(ranges, _) => {
+                        ranges.len()
+                    }
                     ConfigAnswer::RangesWithMoves(ranges) => ranges.len(),
                     ConfigAnswer::Epochs(entries) => entries.len(),
                     ConfigAnswer::Summary(summary) => summary.nodes.len(),

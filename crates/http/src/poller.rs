@@ -237,7 +237,7 @@ impl ClusterState {
                         self.ranges = ranges.into_iter().map(KnownRange::from_epoch).collect()
                     }
                     ConfigAnswer::Epochs(switches) => self.switches = switches,
-                    ConfigAnswer::RangesWithMoves(_) => {}
+                    ConfigAnswer::RangesWithMoves(_) | ConfigAnswer::RangesWithTargets(..) => {}
                 },
                 Response::Refused(refusal) => self.configuration_error = Some(refusal.to_string()),
                 _ => self.configuration_error = Some("no answer".to_owned()),

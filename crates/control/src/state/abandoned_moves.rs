@@ -71,6 +71,16 @@ impl ConfigState {
             .max(abandoned.map_or(0, |moves| moves.last_change_id))
     }
 
+    /// Returns the union of the member lists of the planned and abandoned moves of `range`.
+    pub fn list_move_targets(&self, range: RangeId) -> Vec<NodeId> {
+        let abandoned = self.extension.abandoned_moves.get(&range);
+        let mut targets = abandoned.map_or_else(BTreeSet::new, |moves| moves.nodes.clone());
+        if let Some(Change::Move { nodes }) = self.planned.get(&range).map(|plan| &plan.change) {
+            targets.extend(nodes);
+        }
+        targets.into_iter().collect()
+    }
+
     /// Forgets the abandoned moves of `range` if its latest epoch excludes them, or all parts of its split are recorded.
     pub(super) fn forget_excluded_moves(&mut self, range: RangeId) {
         let Some(moves) = self.extension.abandoned_moves.get(&range) else { return };

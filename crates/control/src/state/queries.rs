@@ -28,6 +28,14 @@ impl ConfigState {
                 };
                 ConfigAnswer::RangesWithMoves(epochs.map(add_move_id).collect())
             }
+            ConfigQuery::RangePageWithTargets(start) => {
+                let epochs = self.list_epochs(start.clone(), RANGES_PER_PAGE);
+                let targets = (epochs.iter())
+                    .map(|epoch| (epoch.range, self.list_move_targets(epoch.range)))
+                    .filter(|(_, nodes)| !nodes.is_empty())
+                    .collect();
+                ConfigAnswer::RangesWithTargets(epochs, targets)
+            }
             ConfigQuery::History(key) => ConfigAnswer::Epochs(self.get_chain(key)),
             ConfigQuery::Events(count) => {
                 ConfigAnswer::Epochs(self.history.get_latest_epochs(*count as usize))

@@ -401,4 +401,19 @@ pub(crate) enum PeerMessage<M = Message> {
     /// The image that the receiver has requested may hold request records that the sender exempts from its limit.
     ExemptRecords,
     Transactions(TransactionBatch),
+    MoveCheck(RangeId, MoveCheck),
+}
+
+/// Since cluster version 5. Lets a sealer find a move of its range that every member has forgotten.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum MoveCheck {
+    /// Precedes the report of a member of the configuration log: the nodes to which its state may have moved that log.
+    Targets(Vec<NodeId>),
+    /// Asks a target for `Holds`, if it has a replica, and then for `Answer`.
+    Query {
+        round: u64,
+    },
+    Answer {
+        round: u64,
+    },
 }

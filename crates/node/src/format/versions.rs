@@ -87,6 +87,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
                 request.get_min_version().max(ClusterVersion::V4)
             }
             Self::Transactions(_) => ClusterVersion::V5,
+            Self::MoveCheck(..) => ClusterVersion::V5,
             Self::RejectFirstUse { .. } | Self::LostNodes(_) | Self::ExemptRecords => {
                 ClusterVersion::V4
             }
@@ -251,6 +252,7 @@ impl VersionedContent for Request {
             ) => V1,
             Self::Query(ConfigQuery::RangePage(_)) => V2,
             Self::Query(ConfigQuery::RangePageWithMoves(_)) => ClusterVersion::V4,
+            Self::Query(ConfigQuery::RangePageWithTargets(_)) => ClusterVersion::V5,
         }
     }
 }
@@ -266,6 +268,7 @@ impl VersionedContent for Response {
             Self::Query(answer) => match **answer {
                 ConfigAnswer::Summary(_) | ConfigAnswer::Ranges(_) | ConfigAnswer::Epochs(_) => V1,
                 ConfigAnswer::RangesWithMoves(_) => ClusterVersion::V4,
+                ConfigAnswer::RangesWithTargets(..) => ClusterVersion::V5,
             },
             Self::Get(_)
             | Self::Scan(_)

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use epochkv_consensus::{Epoch, KeyInterval, RangeId};
-use epochkv_control::{ConfigAnswer, ConfigQuery};
+use epochkv_consensus::{Epoch, KeyInterval, NodeId, RangeId};
+use epochkv_control::{ClusterVersion, ConfigAnswer, ConfigQuery};
 
+use crate::format::{MoveCheck, PeerMessage};
 use crate::range::{EpochCheck, PeerBoots};
 use crate::requests::Caller;
 use crate::{Node, Request, Response};
@@ -48,19 +49,57 @@ impl Node {
         if let Some(response) = self.requests.take_query_response()
             && let Some((first, boots)) = self.epoch_queries.in_flight.take()
             && let Response::Query(answer) = response
-            && let ConfigAnswer::Ranges(page) = *answer
         {
-            self.apply_epoch_page(&page, first, &boots);
+            if let ConfigAnswer::RangesWithTargets(_, targets) = &*answer {
+                for (id, nodes) in targets {
+                    let range =
+                        self.ranges.find_mut(*id).filter(|range| !range.replica.is_voting());
+                    range.into_iter().for_each(|range| range.data.add_move_targets(nodes.clone()));
+                }
+            }
+            if let ConfigAnswer::Ranges(page) | ConfigAnswer::RangesWithTargets(page, _) = *answer {
+                self.apply_epoch_page(&page, first, &boots);
+            }
         }
         if self.epoch_queries.in_flight.is_none()
             && let Some(first) = self.epoch_queries.waiting.pop_first()
         {
             let peers = self.context.links.iter_range_peers();
             let boots = peers.filter_map(|(node, peer)| Some((node, peer.get_boot()?))).collect();
-            let query = ConfigQuery::RangePage(first.0.clone());
+            let query = match self.context.get_cluster_version() >= ClusterVersion::V5 {
+                true => ConfigQuery::RangePageWithTargets(first.0.clone()),
+                false => ConfigQuery::RangePage(first.0.clone()),
+            };
             self.epoch_queries.in_flight = Some((first, Arc::new(boots)));
             self.context.count_event("recorded_epochs_requested");
             self.start_request(Request::Query(query), Caller::Internal);
+        }
+    }
+
+    /// Tells the `sealer` of range `id` about the moves of the configuration log that this replica has planned.
+    pub(super) fn announce_move_targets(&mut self, sealer: NodeId, id: RangeId) {
+        let targets = self.ranges.find(id).map(|range| range.data.list_own_move_targets());
+        if let Some(targets) = targets.filter(|targets| !targets.is_empty())
+            && self.context.get_cluster_version() >= ClusterVersion::V5
+        {
+            let message = PeerMessage::MoveCheck(id, MoveCheck::Targets(targets));
+            self.context.links.send_message(sealer, &message);
+        }
+    }
+
+    pub(super) fn handle_move_check(&mut self, sender: NodeId, id: RangeId, check: MoveCheck) {
+        match (check, self.ranges.schedule(id)) {
+            (MoveCheck::Query { round }, range) => {
+                let answer = PeerMessage::MoveCheck(id, MoveCheck::Answer { round });
+                for message in range.map(|range| range.describe_holding()).iter().chain([&answer]) {
+                    self.context.links.send_message(sender, message);
+                }
+            }
+            (MoveCheck::Targets(nodes), Some(range)) => range.data.add_move_targets(nodes),
+            (MoveCheck::Answer { round }, Some(range)) => {
+                range.data.record_target_answer(sender, round)
+            }
+            (_, None) => {}
         }
     }
 
@@ -90,7 +129,7 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use epochkv_consensus::{Member, NodeId, ProtocolKind};
+    use epochkv_consensus::{Member, ProtocolKind};
 
     use super::*;
 

@@ -196,6 +196,7 @@ impl Node {
                 PeerMessage::Consensus { range, epoch_number, message } => {
                     if let Message::Switch(SwitchMessage::Seal(_)) = message {
                         self.announce_lost_members(sender, range);
+                        self.announce_move_targets(sender, range);
                     }
                     let input = EpochInput::Message(message);
                     self.handle_epoch_input(
@@ -284,6 +285,7 @@ impl Node {
             PeerMessage::LostNodes(nodes) => {
                 nodes.into_iter().for_each(|node| self.declare_lost(node))
             }
+            PeerMessage::MoveCheck(id, check) => self.handle_move_check(sender, id, check),
             PeerMessage::QueryHolding(id) => {
                 if let Some(range) = self.ranges.find(id) {
                     self.context.links.send_message(sender, &range.describe_holding());

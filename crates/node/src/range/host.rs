@@ -217,7 +217,7 @@ impl Application for RangeHost<'_> {
             self.context.count_event("closing_awaits_confirmation");
             return false;
         }
-        self.data.check_recorded_epoch(self.context)
+        self.data.check_recorded_epoch(self.context) && self.data.check_move_targets(self.context)
     }
 
     fn observe_reads(&mut self, member: MemberIndex, read_count: u32) {

@@ -14,6 +14,7 @@ mod later_epochs;
 mod lifecycle;
 mod lost_replicas;
 mod membership;
+mod move_targets;
 mod peer_events;
 mod planned_changes;
 mod purge;

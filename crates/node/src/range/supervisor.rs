@@ -60,6 +60,7 @@ pub(crate) struct Supervision {
     /// The earliest known epoch after this one, of this range or of a part of its split.
     pub later_epoch: Option<Box<Epoch>>,
     pub epoch_check: EpochCheck,
+    pub move_targets: Option<Box<super::move_targets::MoveTargets>>,
     pub stall_timer: StallTimer,
     pub last_switch_message_us: u64,
     pub intent: Option<Intent>,

@@ -82,6 +82,11 @@ impl Simulation {
             None
         } else if !lost.is_empty() || statuses.any(is_unusable) {
             has_counted("closing_awaits_confirmation").then_some("sim_disk_confirmed")
+        } else if has_counted("closing_awaits_move_target")
+            && self.machines.iter().any(|machine| !machine.is_member() && machine.process.is_none())
+        {
+            // A target that has left the cluster never answers.
+            Some("sim_disk_confirmed")
         } else {
             (epoch.protocol == ProtocolKind::Dependency && has_counted("closing_undecidable"))
                 .then_some("sim_disk_confirmed_for_undecidable_closing")

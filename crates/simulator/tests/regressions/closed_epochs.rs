@@ -234,3 +234,42 @@ fn emptied_member_does_not_complete_a_ballot_of_an_epoch_before_an_unrecorded_mo
     let counters = assert_passes(create_unrecorded_move_scenario(faults));
     assert_ne!(counters.get_count("closing_awaits_confirmation"), 0);
 }
+
+/// Nodes 4 and 5 start on copies from before the move. Only node 5 is a current member, and node 7 has the write.
+#[test]
+fn rolled_back_current_and_former_members_wait_for_the_target_of_an_unrecorded_move() {
+    let script = [
+        create_script(3_600, Action::Backup(NodeId(4))),
+        create_move_script(5, 6, 4),
+        cut_links(4_500, &[4, 5, 7], &[1, 2, 3], 13_000),
+        inject_fault(11_000, &[4], NodeFault::PowerLoss, 7_000),
+        inject_fault(11_000, &[4], NodeFault::Rollback, 7_000),
+        // The restarts erase the log positions that the peers have seen.
+        inject_fault(15_200, &[1, 2, 3], NodeFault::Kill, 100),
+        inject_fault(15_200, &[7], NodeFault::Kill, 20_000),
+    ];
+    let scenario = create_unrecorded_move_scenario(Vec::new());
+    let counters = assert_passes(Scenario { script: script.concat(), ..scenario });
+    assert_ne!(counters.get_count("closing_awaits_move_target"), 0);
+}
+
+/// The configuration log moves from node 1 to node 4. Nodes 1 and 2 start on copies from between its plan and its closing.
+#[test]
+fn rolled_back_members_of_the_configuration_log_wait_for_the_target_of_its_move() {
+    let mut script = [
+        create_move_script(1, 3, 1),
+        inject_fault(15_000, &[2], NodeFault::PowerLoss, 3_000),
+        inject_fault(15_100, &[2], NodeFault::Rollback, 2_900),
+        inject_fault(15_000, &[4], NodeFault::Kill, 20_000),
+    ]
+    .concat();
+    script.retain(|(_, action)| !matches!(action, Action::Backup(_)));
+    script.extend([1, 2].map(|node| create_script(4_200, Action::Backup(NodeId(node)))).concat());
+    let counters = assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2, 0],
+        initial_node_count: 3,
+        ..create_move_scenario(&[script])
+    });
+    assert_ne!(counters.get_count("closing_awaits_move_target"), 0);
+}
