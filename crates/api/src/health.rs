@@ -109,6 +109,8 @@ define_problem_kinds! {
         "The node repairs the files from its memory or its peers. Replace the disk if this recurs."),
     ConnectionLimit("connection-limit", Healthy,
         "Close idle clients, or raise limits.max_connections and the limit of open files, and restart the node."),
+    FencedKeys("fenced-keys", Healthy,
+        "Once no client retries an earlier permanent request ID, run `epochkv request-id reopen --all`."),
     NoHost("no-host", Healthy,
         "For local reads, set host to the name of the physical machine, and restart the node."),
     /// A kind of a later release.

@@ -106,7 +106,11 @@ async fn retry_without_a_fingerprint_is_refused_until_its_prefix_is_reopened_als
         cluster.run_successfully("add new/a 1 --request-id booking");
         cluster.run_successfully("add new/z 1 --request-id booking");
         assert_eq!(cluster.run_line("resolve old/seats booking").0, ID_EXPIRED);
+        let has_warning =
+            || cluster.run_line("cluster status").1.to_string().contains("fenced-keys");
+        crate::common::wait_until("the status shows the fence", async || has_warning()).await;
         cluster.run_successfully("request-id reopen --all");
+        crate::common::wait_until("the warning ends", async || !has_warning()).await;
         assert_eq!(cluster.run_line("add old/seats 1 --request-id booking").0, ID_EXPIRED);
         assert_eq!(cluster.run_successfully("add old/seats 1 --request-id other")["counter"], 3);
         cluster.run_successfully("cluster verify");

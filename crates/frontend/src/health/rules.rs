@@ -55,6 +55,7 @@ pub fn list_problems(
         (ProblemKind::ReloadFailed, describe_failed_reload(credentials)),
         (ProblemKind::DamagedFiles, describe_damage(history)),
         (ProblemKind::ConnectionLimit, describe_connection_limit(history)),
+        (ProblemKind::FencedKeys, describe_fenced_keys(status)),
         (ProblemKind::NoHost, describe_missing_host(status)),
     ];
     let id = status.info.id;
@@ -160,6 +161,13 @@ fn describe_unverified_disk(status: &NodeStatus) -> Option<String> {
     let ranges = format_count(status.unverified_replica_count, "range");
     (status.unverified_replica_count > 0)
         .then(|| format!("has a disk that is unverified after a reboot, which stalls {ranges}"))
+}
+
+fn describe_fenced_keys(status: &NodeStatus) -> Option<String> {
+    let ranges = format_count(status.fenced_replica_count, "range");
+    (status.fenced_replica_count > 0).then(|| {
+        format!("has keys in {ranges} that refuse new permanent request IDs at cluster version 5")
+    })
 }
 
 fn describe_full_disk(status: &NodeStatus) -> Option<String> {

@@ -396,7 +396,7 @@ pub(crate) enum PeerMessage<M = Message> {
         request_number: u64,
         stamp_floor_s: u32,
     },
-    /// An operator has declared these members of an epoch that the receiver seals as lost.
+    /// An operator has declared these members of an epoch that the receiver seals as lost. Only release 0.3.0 sends it.
     LostNodes(Vec<NodeId>),
     /// The image that the receiver has requested may hold request records that the sender exempts from its limit.
     ExemptRecords,

@@ -195,7 +195,6 @@ impl Node {
             match message {
                 PeerMessage::Consensus { range, epoch_number, message } => {
                     if let Message::Switch(SwitchMessage::Seal(_)) = message {
-                        self.announce_lost_members(sender, range);
                         self.announce_move_targets(sender, range);
                     }
                     let input = EpochInput::Message(message);
@@ -234,16 +233,6 @@ impl Node {
         }
         self.handle_proposals((sender, boot), &mut proposals);
         Ok(())
-    }
-
-    /// Tells `sealer` which members of range `id` are lost. If it has missed their declaration, it would wait for their
-    /// answers without reporting that the range needs a confirmation of its disks.
-    fn announce_lost_members(&mut self, sealer: NodeId, id: RangeId) {
-        let members = self.ranges.find(id).into_iter().flat_map(|range| &range.data.nodes);
-        let lost: Vec<_> = members.copied().filter(|&node| self.context.is_lost(node)).collect();
-        if !lost.is_empty() {
-            self.context.links.send_message(sealer, &PeerMessage::LostNodes(lost));
-        }
     }
 
     /// Handles the loss of messages from and to `node`.

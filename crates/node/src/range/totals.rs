@@ -15,6 +15,8 @@ pub(crate) struct RangeTotals {
     pub stalled_count: u64,
     /// The replicas for which [`Range::awaits_disk_confirmation`] holds.
     pub unverified_count: u64,
+    /// The replicas with [`super::RangeData::has_fenced_keys`].
+    pub fenced_count: u64,
     /// The replicas for which [`Range::may_be_obsolete`] holds.
     pub possibly_obsolete_count: u64,
     /// The keys that refuse requests, because a vote is missing.
@@ -39,6 +41,7 @@ impl RangeTotals {
             unready_count: range.is_unready().into(),
             stalled_count: range.is_stalled().into(),
             unverified_count: range.awaits_disk_confirmation().into(),
+            fenced_count: range.data.has_fenced_keys.into(),
             possibly_obsolete_count: range.may_be_obsolete().into(),
             stalled_key_count: range.data.queues.get_stalls().len() as u64,
             unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
@@ -61,6 +64,7 @@ impl RangeTotals {
             unready_count: replace(|terms| terms.unready_count),
             stalled_count: replace(|terms| terms.stalled_count),
             unverified_count: replace(|terms| terms.unverified_count),
+            fenced_count: replace(|terms| terms.fenced_count),
             possibly_obsolete_count: replace(|terms| terms.possibly_obsolete_count),
             stalled_key_count: replace(|terms| terms.stalled_key_count),
             unexecuted_count: replace(|terms| terms.unexecuted_count),

@@ -213,7 +213,10 @@ impl RequestRouter {
                 "restored version {version} is below version_floor {floor}"
             )));
         }
+        // Below version 5 no operator could reopen the key, and only an earlier release can have fenced it. That release
+        // has accepted such writes ever since, and its remaining nodes still do.
         if range.data.has_fenced_keys
+            && context.get_cluster_version() >= crate::ClusterVersion::V5
             && range.data.durable.state.find_store().is_some_and(|store| store.is_fenced(command))
         {
             return Err(Refusal::Invalid(FENCED_KEY_MESSAGE.into()));

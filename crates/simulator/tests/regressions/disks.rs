@@ -201,7 +201,7 @@ fn confirmation_of_a_disk_outlasts_its_catch_up() {
 
 /// The keys are on nodes 6 to 10. The backoffs have saturated, so only node 6 starts ballots.
 #[test]
-fn sealer_that_missed_a_declaration_of_lost_nodes_learns_it_from_the_others() {
+fn range_whose_sealer_missed_a_declaration_of_lost_nodes_serves_after_a_confirmation() {
     let fence_nodes =
         |(node, lost)| create_script(30_000, Action::Fence(NodeId(node), NodeId(lost)));
     let script = [

@@ -26,6 +26,22 @@ fn salvage_combines_the_tails_of_leaderless_replicas() {
     assert_eq!(counters.get_count("sim_salvage_incomplete"), 1);
 }
 
+/// Two conflicting writes have two votes each, and every node has rebooted since. Only `--latest-directories` excludes that
+/// one of them had a third vote.
+#[test]
+fn latest_directories_decide_between_conflicting_writes_after_a_power_loss() {
+    let script = [
+        cut_links(START_MS, &[1, 2], &[3, 4, 5], 100),
+        cut_links(START_MS, &[3, 4], &[1, 2, 5], 100),
+        send_puts(START_MS, &[1, 3], 1),
+        inject_fault(START_MS + 50, &[1, 2, 3, 4, 5], NodeFault::PowerLoss, 100),
+        salvage_nodes(START_MS + 3_000, &[1, 2, 3, 4, 5]),
+    ];
+    let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
+    assert_eq!(counters.get_count("sim_disk_confirmed_for_undecidable_closing"), 5);
+    assert_eq!(counters.get_count("sim_salvage_complete"), 1);
+}
+
 /// At each moment of a split, some replicas hold the parent and others the parts.
 #[test]
 fn salvage_is_complete_at_every_step_of_a_split() {
