@@ -9,11 +9,14 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use epochkv_client::{Client, Command, Condition, Operation, WriteResult, WriteStatus};
+use epochkv_client::{
+    AdminClient, Client, Command, Condition, Operation, WriteResult, WriteStatus,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::checkpoint::{Checkpoint, ImportPosition, StartedBlock};
 use super::receipts::Receipts;
+use super::restarts::RestartDetector;
 use super::{ImportOptions, ImportSummary};
 use crate::format::Record;
 use crate::load::{LoadObserver, write_commands};
@@ -65,6 +68,7 @@ struct UncertainRecords {
 
 pub(super) struct BlockWriter<'a> {
     pub load_clients: Vec<Client>,
+    pub admin: &'a AdminClient,
     pub client: Client,
     pub options: &'a ImportOptions,
     pub progress: &'a dyn ProgressReporter,
@@ -96,6 +100,9 @@ impl BlockWriter<'_> {
         let mut unwritten_records = VecDeque::new();
         let mut follows_expired_id = false;
         let mut previous_block = Vec::new();
+        // The request ID of `previous_block`, unless it has expired.
+        let mut previous_id: Option<Bytes> = None;
+        let mut restarts = RestartDetector::start(self.admin).await;
         let rate = self.options.max_rate.map_or(u64::MAX, u64::from);
         let rate_limited_count = rate.saturating_mul(TARGET_BLOCK_DURATION.as_secs());
         let mut max_count = rate_limited_count.min(FIRST_BLOCK_RECORD_COUNT as u64) as usize;
@@ -104,21 +111,32 @@ impl BlockWriter<'_> {
             if let Some(StartedBlock { record_count, request_id }) = started_block.take() {
                 block = records.by_ref().take(record_count).collect::<Result<_>>()?;
                 self.checkpoint.mark_conflicts()?;
+                previous_id = Some(request_id.clone().into());
                 has_expired_id = self.write_block(&block, request_id.into()).await?;
             } else {
                 let unwritten = std::iter::from_fn(|| unwritten_records.pop_front().map(Ok));
                 block = read_block(&mut unwritten.chain(&mut records), max_count)?;
-                let Some(&(first_index, _)) = block.first() else {
-                    return receipts.detect_rollback(&self.client).await;
-                };
+                loop {
+                    if block.is_empty() {
+                        receipts.detect_rollback(&self.client).await?;
+                    } else {
+                        // The first checkpoint needs a receipt too, which distinguishes its cluster from earlier copies.
+                        let covered =
+                            if previous_block.is_empty() { &block[..1] } else { &previous_block };
+                        let keys = covered.iter().map(|(_, record)| &record.key);
+                        receipts.renew_in_ranges(self.admin, &self.client, keys).await?;
+                    }
+                    match (restarts.detect_restart().await, &previous_id) {
+                        (true, Some(id)) => self.repeat_block(&previous_block, id.clone()).await?,
+                        _ => break,
+                    }
+                }
+                let Some(&(first_index, _)) = block.first() else { return Ok(()) };
                 finished_indexes = finished_indexes.split_off(&first_index);
-                // The first checkpoint needs a receipt too, which distinguishes its cluster from earlier copies.
-                let covered = if previous_block.is_empty() { &block[..1] } else { &previous_block };
-                let keys = covered.iter().map(|(_, record)| &record.key);
-                receipts.renew_in_ranges(&self.client, keys).await?;
                 drop(previous_block);
                 let started_at = Instant::now();
                 let request_id = self.start_block(&block, &finished_indexes, &receipts)?;
+                previous_id = Some(request_id.clone());
                 has_expired_id = self.write_block(&block, request_id).await?;
                 max_count = match started_at.elapsed() < TARGET_BLOCK_DURATION {
                     true => MAX_BLOCK_RECORD_COUNT.min(2 * max_count),
@@ -130,6 +148,7 @@ impl BlockWriter<'_> {
             }
             follows_expired_id = has_expired_id;
             if has_expired_id {
+                previous_id = None;
                 finished_indexes.extend(block.iter().map(|(index, _)| index));
                 for record in self.select_unwritten_records(&block).await?.into_iter().rev() {
                     finished_indexes.remove(&record.0);
@@ -175,6 +194,25 @@ impl BlockWriter<'_> {
             self.summary = initial_summary;
         }
         Ok(has_expired_id)
+    }
+
+    /// Sends `block` again, which writes only the records that a rollback from before its receipts has lost.
+    async fn repeat_block(&mut self, block: &[IndexedRecord], request_id: Bytes) -> Result<()> {
+        let summary = self.summary;
+        self.summary = ImportSummary {
+            written_count: 0,
+            existing_count: 0,
+            resumed_count: summary.get_finished_count() - block.len() as u64,
+            ..summary
+        };
+        let has_expired_id = self.write_block(block, request_id).await;
+        self.summary = summary;
+        match has_expired_id? {
+            true => Err(Error::Precondition(
+                "a node has restarted during a block whose request ID has expired since".into(),
+            )),
+            false => Ok(()),
+        }
     }
 
     /// Returns whether the request ID of any of `commands` has expired.

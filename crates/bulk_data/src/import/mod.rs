@@ -6,6 +6,7 @@ mod input_path;
 mod lock;
 mod near_counters;
 mod receipts;
+mod restarts;
 mod source;
 
 use std::num::NonZeroU64;
@@ -98,8 +99,8 @@ pub async fn import_records(
         .try_for_each(|record| record.map(drop))?;
     let mut writer = BlockWriter {
         load_clients: connect_load_clients(admin).await?,
-        // The directory of the first client is from before the splits.
-        client: connect_bulk_client(admin).await?,
+        admin,
+        client,
         options,
         progress,
         checkpoint,

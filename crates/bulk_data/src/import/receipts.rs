@@ -4,9 +4,11 @@
 //! Every state of the range that has the cancellation therefore has those writes, whatever clients did to the keys since.
 //! A copy of the cluster from before the receipt lacks it, and so does a range that was rolled back.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use epochkv_api::KeyInterval;
-use epochkv_client::{Client, Condition, Error as ClientError, WriteStatus};
+use epochkv_client::{AdminClient, Client, Condition, Error as ClientError, WriteStatus};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +16,8 @@ use crate::{Error, Result};
 
 /// How long an interrupted import can be resumed. Each receipt takes the memory of one request record for that long.
 pub(super) const RECEIPT_LIFETIME_DAYS: u32 = 7;
+/// An import also works while the configuration log is down, during which no range starts a split.
+const RANGE_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 1 << 14;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -44,10 +48,15 @@ impl Receipts {
     /// Stores a receipt in each range of `keys`, which replaces that range's earlier one. Fails if that one is missing.
     pub async fn renew_in_ranges(
         &mut self,
+        admin: &AdminClient,
         client: &Client,
         keys: impl Iterator<Item = &Bytes>,
     ) -> Result<()> {
-        let starts = client.list_range_starts(KeyInterval::from_prefix(b""), usize::MAX).await;
+        // The client's directory can lack the splits of the last seconds.
+        let starts = match tokio::time::timeout(RANGE_QUERY_TIMEOUT, admin.list_ranges()).await {
+            Ok(Ok(epochs)) => epochs.into_iter().map(|epoch| epoch.interval.start).collect(),
+            _ => client.list_range_starts(KeyInterval::from_prefix(b""), usize::MAX).await,
+        };
         let find_range_index = |key: &Bytes| starts.partition_point(|start| start <= key);
         let mut last_keys = vec![None; starts.len() + 1];
         keys.for_each(|key| last_keys[find_range_index(key)] = Some(key));

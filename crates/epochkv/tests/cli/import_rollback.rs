@@ -156,3 +156,39 @@ async fn running_import_fails_after_a_rollback() {
         runner.run_line("import a.csv", 3).assert_error_contains("the cluster has lost writes");
     }
 }
+
+/// The cluster returns to the start of the only block, so it has every receipt.
+#[tokio::test]
+async fn running_import_repeats_a_block_that_a_rollback_has_lost() {
+    let (runner, content) = (Runner::start(1).await, create_counter_csv(50));
+    runner.write_file("a.csv", &content);
+    let start_and_pause = async {
+        let import = runner.create_command("import a.csv --max-rate 10").spawn().unwrap();
+        let has_record = async || runner.run_line("export", 0).stdout.len() > 40;
+        common::wait_until("the first records are written", has_record).await;
+        kill_process(Pid::from_child(&import), Signal::STOP).unwrap();
+        import
+    };
+    let mut import = roll_back_after(&runner, start_and_pause).await;
+    for (key, request_id) in list_receipts(&runner) {
+        runner.run_json(format!("resolve {key} {request_id}"), 1);
+    }
+    kill_process(Pid::from_child(&import), Signal::CONT).unwrap();
+    assert!(import.wait().unwrap().success());
+    assert!(runner.run_line("export", 0).stdout == content.as_bytes(), "records are missing");
+}
+
+#[tokio::test]
+async fn receipts_cover_the_ranges_of_a_split_during_their_block() {
+    let runner = Runner::start(1).await;
+    runner.write_file("a.csv", create_counter_csv(RECORD_COUNT));
+    let mut import = runner.create_command("import a.csv --max-rate 10").spawn().unwrap();
+    common::wait_until("the first block starts", async || read_checkpoint(&runner).is_object())
+        .await;
+    runner.run_line("range split cap/000030 cap/000060", 0);
+    let is_saved = async || read_checkpoint(&runner)["finished_count"].as_u64() > Some(0);
+    common::wait_until("the first block ends", is_saved).await;
+    import.kill().unwrap();
+    import.wait().unwrap();
+    assert_eq!(list_receipts(&runner).len(), 3);
+}
