@@ -1,9 +1,9 @@
 //! Transactions: examples, and a randomized run of the whole protocol against a serial execution.
 
 mod examples;
+mod joint_queues;
 mod lifetimes;
 mod replica;
-mod salvages;
 mod serial;
 mod simulation;
 mod snapshots;

@@ -1,4 +1,4 @@
-//! The queues of a salvage: their evaluation, their merge, and their loss.
+//! Examples of queues that are evaluated together, merged, or lost.
 
 use bytes::Bytes;
 use epochkv_kv::*;
@@ -121,4 +121,26 @@ fn replay_stops_a_key_whose_queue_may_be_in_a_lost_chunk() {
     assert_eq!(salvage_store(damaged.clone(), "ac").0, [0, 5]);
     let merged = Store::merge_states([(&damaged, 1000), (&store, 1000)], &KeyInterval::default());
     assert_eq!(merged.copy_queue(b"a"), store.copy_queue(b"a"));
+}
+
+/// Key `b` drains the attempt and forgets it between the summaries of `a` and `b`, so neither shows its outcome.
+#[test]
+fn snapshot_does_not_omit_an_attempt_that_another_key_has_forgotten() {
+    let intervals = [b"a", b"b"].map(|key| KeyInterval::from_key(key));
+    let (mut store, mut resolver) = (Store::new(0), SnapshotResolver::new(KeyInterval::default()));
+    let mut summaries = vec![(intervals[0].clone(), store.summarize_queues(&intervals[0]))];
+    let mut other = store.clone();
+    admit_parts(&mut store, 1, "ab", "a");
+    admit_parts(&mut other, 1, "ab", "b");
+    settle_part(&mut store, "a", 1, AttemptOutcome::Applied, false);
+    settle_part(&mut other, "b", 1, AttemptOutcome::Applied, true);
+    let forgotten = vec![create_attempt(1, 0)];
+    apply_item(&mut other, b"b", LogItem::Settle(Settle { forgotten, ..Default::default() }));
+    summaries.push((intervals[1].clone(), other.summarize_queues(&intervals[1])));
+    let copies = intervals
+        .into_iter()
+        .zip([store, other])
+        .map(|(keys, store)| (keys.clone(), store.copy_queues(&keys)));
+    let failure = resolver.resolve_round(summaries, copies.collect()).unwrap_err();
+    assert_eq!(failure, RoundFailure::Undecided("a".into()));
 }
