@@ -12,3 +12,4 @@ mod problem_reports;
 mod range;
 mod runner;
 mod salvage;
+mod snapshots;

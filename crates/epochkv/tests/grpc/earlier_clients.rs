@@ -1,4 +1,4 @@
-//! The calls of release 0.2.0 and earlier that could let a request ID execute again.
+//! The calls of earlier releases that could let a request ID execute again, or split a transaction.
 
 use epochkv_client::RefusalReason::Invalid;
 use epochkv_client::proto::{self, admin_client::AdminClient, response::Outcome};
@@ -44,4 +44,16 @@ async fn removal_backup_and_restore_of_earlier_command_lines_are_refused() {
     let Some(Outcome::Refused(refusal)) = outcome else { panic!("{outcome:?}") };
     assert!(refusal.message.contains("use the executable of the nodes' release"), "{refusal:?}");
     assert_eq!(client.get("b").await.unwrap().version, 0);
+}
+
+#[tokio::test]
+async fn backup_of_an_earlier_command_line_is_refused_once_it_could_split_a_transaction() {
+    let cluster = start_cluster(1).await;
+    let mut admin = AdminClient::new(connect_channel(&cluster).await);
+    let backup = proto::BackupRequest { range_id: 1, keeps_id_sets: true, ..Default::default() };
+    let client = connect_client(&cluster, None).await;
+    client.put("a", "1").await.unwrap();
+    admin.backup(backup.clone()).await.unwrap();
+    client.transact().put("a", "2").put("b", "2").await.unwrap();
+    assert_refused(admin.backup(backup).await, Invalid, "parts of transactions");
 }
