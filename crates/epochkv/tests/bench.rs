@@ -77,6 +77,35 @@ async fn bench_passes_with_faults_and_check_rejects_an_added_stale_read() {
     run_command("bench workload.toml --phases missing", 2);
 }
 
+const BOOKINGS: &str = r#"
+    { rate = 200, retry_fraction = 0.1, transaction = [
+        { keyset = "capacity", operation = "reserve", count = [1, 3], zipf = 1, amount = [1, 4] },
+        { keyset = "bookings", operation = "put" },
+    ] },
+    { rate = 50, transaction = [{ keyset = "capacity", operation = "get", count = [2, 4], zipf = 1 }] },
+    { rate = 600, retry_fraction = 0.1, hold = { ttl_s = 1.5, confirm_fraction = 0.2, release_fraction = 0.1, after_s = [0, 2] }, transaction = [
+        { keyset = "capacity", operation = "reserve", count = [1, 2] },
+        { keyset = "bookings", operation = "put" },
+    ] },
+"#;
+
+#[tokio::test]
+async fn transactions_and_holds_pass_the_check_under_faults() {
+    let cluster = common::start_cluster(5).await;
+    let target =
+        ClusterTarget::from_cluster_file(&cluster.get_layout().get_cluster_path()).await.unwrap();
+    let text = WORKLOAD.replace("stream = [", &format!("stream = [{BOOKINGS}")) + FAULTS;
+    let options = RunOptions { range_count: Some(4), ..RunOptions::default() };
+    let run = run_workload(Workload::parse(&text).unwrap(), Arc::new(target), options, &|_| {});
+    let run = run.await.unwrap();
+    assert!(run.report.is_ok(), "{}", run.report);
+    let [bookings, reads, holds, ..] = &run.report.phases[0].streams[..] else { unreachable!() };
+    assert!((1..bookings.latency.write.count).contains(&bookings.rejected), "{}", run.report);
+    assert!(reads.latency.read.count > 0 && reads.latency.write.count == 0, "{}", run.report);
+    assert!(holds.expiry.is_some() && holds.duplicated > 0, "{}", run.report);
+    assert!(run.history.iter_transactions().count() > 2000, "{}", run.report);
+}
+
 #[tokio::test]
 async fn a_test_injects_its_own_fault_during_a_run() {
     let cluster = common::start_cluster(5).await;

@@ -20,7 +20,7 @@ const PHASE_HEADINGS: [(&str, &str); 3] = [
     ("Day", "All regions write, so no leader is fastest."),
     (
         "Ship opening",
-        "All regions book the same 20 keys. Timestamp order takes conflicts in one round.",
+        "All regions book up to 3 of the same 20 legs, atomically and in one round trip.",
     ),
 ];
 
