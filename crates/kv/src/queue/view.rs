@@ -94,6 +94,18 @@ impl<Data> QueueView<Data> {
         self.cursor
     }
 
+    /// Returns the state of the key before the cursor.
+    pub fn get_cursor_state(&self) -> &ReadResult {
+        let last = self.cursor.checked_sub(self.start + 1).map(|index| &self.entries[index]);
+        last.and_then(|entry| entry.evaluation.state_after.as_ref()).unwrap_or(&self.state)
+    }
+
+    /// Returns the deadline at the cursor, unless the key has it before the first entry too.
+    pub fn find_undrained_deadline(&self) -> Option<crate::Deadline> {
+        let lifetime = self.get_cursor_state().lifetime;
+        lifetime.find_deadline().filter(|_| lifetime != self.state.lifetime)
+    }
+
     /// Returns the entry at `position`, which must be in the view.
     pub fn get_entry(&self, position: ViewPosition) -> &ViewEntry<Data> {
         &self.entries[position - self.start]

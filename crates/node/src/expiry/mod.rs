@@ -16,7 +16,7 @@ pub(crate) use self::deadlines::assign_deadlines;
 use self::holds::HoldRequests;
 use self::timer::ExpiryTimer;
 use crate::context::NodeContext;
-use crate::transactions::NodeParts;
+use crate::transactions::{NodeParts, Views};
 
 /// Units return only at multiples of this on the protocol clock. A return to a sold-out leg makes the votes of the next
 /// bookings wait for its outcome, so scattered returns would serialize them.
@@ -39,10 +39,10 @@ fn get_next_return_us(context: &NodeContext) -> u64 {
 
 impl Expiry {
     /// Starts the requests that are due. It runs at each flush, ahead of the polls.
-    pub fn start_due_requests(&mut self, parts: &mut NodeParts) {
+    pub fn start_due_requests(&mut self, views: &Views, parts: &mut NodeParts) {
         self.handle_responses(parts);
         self.holds.start_due_releases(parts);
-        self.timer.start_due_expiries(parts);
+        self.timer.start_due_expiries(views, parts);
     }
 
     /// Takes the answers to the requests that were started here.

@@ -1,26 +1,25 @@
 //! Ends the keys and holds whose deadlines have passed.
 //!
-//! It reads the deadlines from the stores, and starts a request for each overdue key until that has left its store. So a
+//! It reads the deadlines from the stores and the views, and starts a request for each overdue key until that has ended. So a
 //! lost request, a switch and a restart need no rule. At each multiple of the return interval a *sweep* covers all overdue
 //! keys. Between sweeps, only plain keys that have just become due are deleted.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use epochkv_consensus::{MAX_MEMBERS, NodeId, RangeId};
+use epochkv_consensus::RangeId;
 use epochkv_kv::{
-    Command, ExpiringKey, Hold, LifetimeOperation, ReadResult, TransactionStatus, WriteStatus,
-    format_request_id,
+    Command, ExpiringKey, Hold, LifetimeOperation, ReadResult, Store, TransactionStatus,
+    WriteStatus, format_request_id,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{TIMER_TOKEN_FLAG, get_next_return_us};
 use crate::context::NodeContext;
-use crate::range::Range;
+use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
-use crate::transactions::NodeParts;
+use crate::transactions::{NodeParts, Views};
 use crate::{Request, Response};
 
 /// The shortest time between two runs.
@@ -29,8 +28,8 @@ const MIN_RUN_INTERVAL_US: u64 = 10_000;
 const MAX_RUN_REQUEST_COUNT: usize = 4096;
 /// The most index entries that one run reads.
 const MAX_RUN_ENTRY_COUNT: usize = 65_536;
-/// The time after an answer until its key may expire again. The store shows a transaction only after the drain.
-const REPETITION_DELAY_US: u64 = 1_500_000;
+/// The time after an answer until its key may expire again. This node's replica can learn the result after the origin.
+const REPETITION_DELAY_US: u64 = 500_000;
 /// The time for which one member is responsible for an overdue key. It may be unable to act without being suspected.
 const TURN_DURATION_MS: u64 = 5_000;
 
@@ -55,7 +54,9 @@ pub(super) struct ExpiryTimer {
 }
 
 /// What one run may still do, and what it has selected.
-struct Run {
+struct Run<'a> {
+    views: &'a Views,
+    started: &'a mut FxHashSet<ExpiringKey>,
     passed_ms: u64,
     is_sweep: bool,
     max_key_count: usize,
@@ -68,14 +69,16 @@ impl ExpiryTimer {
         self.next_run_us.unwrap_or(u64::MAX)
     }
 
-    pub fn start_due_expiries(&mut self, parts: &mut NodeParts) {
+    pub fn start_due_expiries(&mut self, views: &Views, parts: &mut NodeParts) {
         let (now_us, clock) = (parts.context.get_time_us(), parts.context.get_wall_clock());
         while let Some((_, key)) = self.answered.pop_front_if(|(until_us, _)| *until_us <= now_us) {
             self.started.remove(&key);
         }
         self.next_run_us = None;
         let next_sweep_us = self.next_sweep_us.take();
-        let Some(first_ms) = parts.ranges.find_first_deadline_ms() else { return };
+        let first_times_ms =
+            [parts.ranges.find_first_deadline_ms(), views.find_first_deadline_ms()];
+        let Some(first_ms) = first_times_ms.into_iter().flatten().min() else { return };
         let Some((passed_ms, id_time_ms)) =
             clock.get_trusted_ms(now_us).zip(clock.get_request_id_time_ms(now_us))
         else {
@@ -88,7 +91,7 @@ impl ExpiryTimer {
         }
         let is_sweep = next_sweep_us.is_some_and(|at_us| at_us <= now_us);
         if is_sweep || now_us >= self.last_run_us + MIN_RUN_INTERVAL_US {
-            for (key, state) in self.select_keys(passed_ms, is_sweep, parts) {
+            for (key, state) in self.select_keys(passed_ms, is_sweep, views, parts) {
                 self.start_expiry(key, &state, id_time_ms, parts);
             }
             (self.passed_ms, self.last_run_us) = (passed_ms, now_us);
@@ -105,64 +108,56 @@ impl ExpiryTimer {
         &mut self,
         passed_ms: u64,
         is_sweep: bool,
+        views: &Views,
         parts: &NodeParts,
     ) -> Vec<(ExpiringKey, ReadResult)> {
+        let NodeParts { ranges, context, .. } = parts;
         // Expiries pass admission control, so they must leave most of the router's table to the clients.
-        let max_running_count = parts.context.get_settings().max_pending_requests.div_ceil(4);
+        let max_running_count = context.get_settings().max_pending_requests.div_ceil(4);
         let max_key_count =
             max_running_count.saturating_sub(self.running.len()).min(MAX_RUN_REQUEST_COUNT);
-        let mut run = Run { passed_ms, is_sweep, max_key_count, entry_count: 0, keys: Vec::new() };
+        let started = &mut self.started;
+        let mut run = Run {
+            passed_ms,
+            is_sweep,
+            views,
+            started,
+            max_key_count,
+            entry_count: 0,
+            keys: Vec::new(),
+        };
+        let start_ms = if is_sweep { 0 } else { self.passed_ms + 1 };
         let cursor = self.sweep_cursor.take_if(|_| is_sweep);
-        let mut ids = Vec::from_iter(parts.ranges.iter_overdue_ranges(passed_ms));
+        let mut ids = Vec::from_iter(ranges.iter_overdue_ranges(passed_ms));
         let first_id = cursor.as_ref().map(|&(id, _)| id);
         ids.sort_unstable_by_key(|&id| (Some(id) < first_id, id));
-        let first = ExpiringKey {
-            deadline_ms: if is_sweep { 0 } else { self.passed_ms + 1 },
-            key: Bytes::new(),
-        };
-        for range in ids.into_iter().filter_map(|id| parts.ranges.find(id)) {
-            let start = cursor
-                .as_ref()
-                .filter(|(id, _)| *id == range.data.id)
-                .map_or(&first, |(_, key)| key);
-            if let Some(next) = self.select_range_keys(range, start, &mut run, parts.context) {
-                if is_sweep {
-                    self.sweep_cursor = Some((range.data.id, next));
+        let first = ExpiringKey { deadline_ms: start_ms, key: Bytes::new() };
+        for replica in ids.into_iter().filter_map(|id| Replica::find(id, ranges, context)) {
+            let start =
+                cursor.as_ref().filter(|(id, _)| *id == replica.id).map_or(&first, |(_, key)| key);
+            for entry in replica
+                .store
+                .iter_expiring_keys(start)
+                .take_while(|entry| entry.deadline_ms <= passed_ms)
+            {
+                if run.is_full() {
+                    if is_sweep {
+                        self.sweep_cursor = Some((replica.id, entry));
+                    }
+                    return run.keys;
                 }
+                run.offer_key(entry, &replica);
+            }
+        }
+        for (id, entry) in views.iter_expiring_keys(start_ms) {
+            if entry.deadline_ms > passed_ms || run.is_full() {
                 break;
+            }
+            if let Some(replica) = Replica::find(id, ranges, context) {
+                run.offer_key(entry, &replica);
             }
         }
         run.keys
-    }
-
-    /// Adds the overdue keys of `range` from `start` on to `run`. Returns the first one that is beyond its limits.
-    fn select_range_keys(
-        &self,
-        range: &Range,
-        start: &ExpiringKey,
-        run: &mut Run,
-        context: &NodeContext,
-    ) -> Option<ExpiringKey> {
-        let is_usable = range.is_serving() || range.is_about_to_serve();
-        let store = range.data.durable.state.find_store().filter(|_| is_usable)?;
-        let members = list_running_members(range, context);
-        for entry in store.iter_expiring_keys(start) {
-            let overdue_ms = run.passed_ms.checked_sub(entry.deadline_ms)?;
-            if run.keys.len() >= run.max_key_count || run.entry_count >= MAX_RUN_ENTRY_COUNT {
-                return Some(entry);
-            }
-            run.entry_count += 1;
-            let turn = xxh3_64(&entry.key).wrapping_add(overdue_ms / TURN_DURATION_MS);
-            if members[(turn % members.len() as u64) as usize] == context.get_own_id()
-                && !self.started.contains(&entry)
-            {
-                let state = store.get(&entry.key);
-                if run.is_sweep || !state.lifetime.is_hold() {
-                    run.keys.push((entry, state));
-                }
-            }
-        }
-        None
     }
 
     fn start_expiry(
@@ -195,7 +190,6 @@ impl ExpiryTimer {
                 operation: LifetimeOperation::Expire { passed_ms }.into(),
             }),
         };
-        self.started.insert(entry.clone());
         self.running.insert(token, entry);
         parts.requests.start_request(
             request,
@@ -219,11 +213,57 @@ impl ExpiryTimer {
     }
 }
 
-/// Returns the members that share the overdue keys of `range`. This node is one of them.
-fn list_running_members(range: &Range, context: &NodeContext) -> SmallVec<[NodeId; MAX_MEMBERS]> {
-    let is_running = |&(index, node): &(_, NodeId)| {
-        node == context.get_own_id()
-            || (range.data.named_members.contains(index) && !context.links.is_suspected(node))
-    };
-    (0..).zip(range.data.nodes.iter().copied()).filter(is_running).map(|(_, node)| node).collect()
+impl Run<'_> {
+    fn is_full(&self) -> bool {
+        self.keys.len() >= self.max_key_count || self.entry_count >= MAX_RUN_ENTRY_COUNT
+    }
+
+    /// Selects the overdue `entry` of `replica`, if this node must expire it now.
+    fn offer_key(&mut self, entry: ExpiringKey, replica: &Replica) {
+        self.entry_count += 1;
+        let turn = xxh3_64(&entry.key)
+            .wrapping_add((self.passed_ms - entry.deadline_ms) / TURN_DURATION_MS);
+        if turn % replica.member_count != replica.own_rank || self.started.contains(&entry) {
+            return;
+        }
+        let state = (self.views.find_cursor_state(replica.id, &entry.key).cloned())
+            .unwrap_or_else(|| replica.store.get(&entry.key));
+        let is_current = state
+            .lifetime
+            .find_deadline()
+            .is_some_and(|deadline| deadline.unix_ms == entry.deadline_ms);
+        if is_current && (self.is_sweep || !state.lifetime.is_hold()) {
+            self.started.insert(entry.clone());
+            self.keys.push((entry, state));
+        }
+    }
+}
+
+/// A replica that may expire keys.
+struct Replica<'a> {
+    id: RangeId,
+    store: &'a Store,
+    /// The count of the members that share the overdue keys.
+    member_count: u64,
+    /// This node's index among them.
+    own_rank: u64,
+}
+
+impl<'a> Replica<'a> {
+    fn find(id: RangeId, ranges: &'a RangeTable, context: &NodeContext) -> Option<Self> {
+        let range =
+            ranges.find(id).filter(|range| range.is_serving() || range.is_about_to_serve())?;
+        let store =
+            range.data.durable.state.find_store().filter(|store| !store.is_expiry_paused())?;
+        let own_index = range.get_role().find_named_index()?;
+        let others = range.data.named_members.iter().filter(|&index| {
+            index != own_index && !context.links.is_suspected(range.data.nodes[usize::from(index)])
+        });
+        let (mut member_count, mut own_rank) = (1, 0);
+        for index in others {
+            member_count += 1;
+            own_rank += u64::from(index < own_index);
+        }
+        Some(Self { id, store, member_count, own_rank })
+    }
 }

@@ -295,8 +295,9 @@ impl Node {
         } else if self.context.get_time_us() >= self.get_next_slice_us() {
             self.visit_background_ranges();
         }
-        let (expiry, mut parts) = self.borrow_expiry();
-        expiry.start_due_requests(&mut parts);
+        let Self { expiry, transactions, ranges, requests, context, .. } = self;
+        expiry
+            .start_due_requests(&transactions.views, &mut NodeParts { ranges, requests, context });
         self.advance_switches();
         self.schedule_due_ranges();
         self.poll_voters();

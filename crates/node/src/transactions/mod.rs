@@ -18,7 +18,7 @@ use epochkv_consensus::NodeId;
 
 use self::origin::{Origin, VoidPart};
 use self::proposer::Proposer;
-use self::views::Views;
+pub(crate) use self::views::Views;
 use crate::context::NodeContext;
 use crate::encoding::decode_next;
 use crate::format::{TransactionBatch, TransactionMessage};
@@ -37,7 +37,7 @@ pub(crate) struct NodeParts<'a> {
 pub(crate) struct Transactions {
     origin: Origin,
     proposer: Proposer,
-    views: Views,
+    pub views: Views,
     pub drain_pause: snapshots::DrainPause,
 }
 

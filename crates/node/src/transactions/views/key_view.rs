@@ -60,6 +60,8 @@ pub(super) struct KeyView {
     /// The key's retained outcomes, in ascending order. Only the coordinator has them.
     pub retained: Vec<RetainedPart>,
     pub schedule: Schedule,
+    /// The deadline at the cursor, if the store does not have it yet.
+    pub deadline_ms: Option<u64>,
     /// Whether it is in [`Views::changed_views`].
     is_changed: bool,
 }
@@ -68,7 +70,16 @@ impl KeyView {
     pub fn new(range: RangeId, key: Bytes, state: ReadResult) -> Self {
         let (waiters, retained, schedule) = Default::default();
         let queue = QueueView::new(state);
-        Self { range, key, queue, waiters, retained, schedule, is_changed: false }
+        Self {
+            range,
+            key,
+            queue,
+            waiters,
+            retained,
+            schedule,
+            deadline_ms: None,
+            is_changed: false,
+        }
     }
 
     pub fn restart_queue(&mut self, state: ReadResult) {

@@ -10,16 +10,18 @@
 //! | `receivers` | Which member of a range sends its votes to which node |
 //! | `waiters` | The gets, scans and writes that wait for a cursor |
 //! | `settlement` | The visits of a view: `Settle` commands and stalls |
+//! | `deadlines` | The deadlines that are not drained yet, for the timer |
 //! | `inquiries` | Missing votes, and fences |
 
 mod attempts;
+mod deadlines;
 mod inquiries;
 mod key_view;
 mod receivers;
 mod settlement;
 mod waiters;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use epochkv_consensus::{LogPosition, NodeId, RangeId, Release};
@@ -55,7 +57,7 @@ struct RangeViews {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Views {
+pub(crate) struct Views {
     ranges: FxHashMap<RangeId, RangeViews>,
     views: Slab<KeyView>,
     attempts: AttemptTable,
@@ -69,6 +71,8 @@ pub(super) struct Views {
     visits: BTreeMap<u64, Vec<ViewId>>,
     /// The highest attempt that the next tick fences on each key.
     fences: BTreeMap<Bytes, Attempt>,
+    /// The views with a [`KeyView::deadline_ms`].
+    deadlines: BTreeSet<(u64, ViewId)>,
     /// The size of the pages of all waiting scans.
     scan_bytes: usize,
     /// Empty between two flushes.
@@ -90,6 +94,7 @@ impl Views {
         self.event_buffer = events;
         while let Some(id) = self.changed_views.pop() {
             self.update_view(id, parts);
+            self.update_deadline(id);
         }
         while let Some((_, target, message)) =
             self.held_answers.pop_front_if(|answer| answer.0 <= synced_position)
@@ -200,6 +205,7 @@ impl Views {
             QueueEvent::Drained(drained) => {
                 let id = self.get_view_id(range, key);
                 self.pop_entries(id, &drained, parts);
+                self.update_deadline(id);
                 self.remove_view_if_idle(id, parts);
             }
             QueueEvent::Forgotten(attempts) => {
@@ -259,6 +265,7 @@ impl Views {
     fn remove_view(&mut self, id: ViewId, parts: &mut NodeParts) {
         self.set_stall(id, None, parts);
         let view = self.views.remove(id);
+        self.remove_deadline(id, view.deadline_ms);
         self.get_range_mut(view.range).keys.remove(&view.key);
         for attempt in view.iter_attempts() {
             self.attempts.keep_for_successor(attempt, id, parts.context.get_time_us());
