@@ -9,10 +9,10 @@ use bytes::Bytes;
 use epochkv_consensus::Release;
 use epochkv_kv::{
     Command, Expiry, Hold, HoldAction, HoldRequest, HoldResult, Lifetime, LifetimeOperation,
-    ReadResult, Transaction, TransactionResult, TransactionStatus, WriteStatus,
+    ReadResult, TransactionResult, TransactionStatus, WriteStatus,
 };
 
-use super::{assign_deadlines, get_next_return_us};
+use super::assign_deadlines;
 use crate::context::NodeContext;
 use crate::requests::{Caller, InternalResponse, check_request_version};
 use crate::transactions::NodeParts;
@@ -31,9 +31,6 @@ pub(crate) struct HoldRequests {
     /// By token, and so in the order of arrival.
     pending: BTreeMap<u64, PendingHold>,
     last_token: u64,
-    /// The releases that start at `next_return_us`.
-    waiting_releases: Vec<(u64, Transaction)>,
-    next_return_us: u64,
 }
 
 impl HoldRequests {
@@ -77,25 +74,7 @@ impl HoldRequests {
         };
         let hold = Hold::from_state(state).map(|(hold, _)| hold);
         let transaction = Hold::create_returning_transaction(key, request_id, hold_id, hold, None);
-        if transaction.operations.len() == 1 {
-            return start_step(token, Request::Transaction(transaction), parts);
-        }
-        if self.waiting_releases.is_empty() {
-            self.next_return_us = get_next_return_us(parts.context);
-        }
-        self.waiting_releases.push((token, transaction));
-    }
-
-    pub(super) fn start_due_releases(&mut self, parts: &mut NodeParts) {
-        if parts.context.get_time_us() >= self.get_next_deadline_us() {
-            for (token, transaction) in std::mem::take(&mut self.waiting_releases) {
-                start_step(token, Request::Transaction(transaction), parts);
-            }
-        }
-    }
-
-    pub(super) fn get_next_deadline_us(&self) -> u64 {
-        if self.waiting_releases.is_empty() { u64::MAX } else { self.next_return_us }
+        start_step(token, Request::Transaction(transaction), parts);
     }
 
     /// Answers the releases that would pass the request timeout before the next tick. The router times each step alone.

@@ -1,8 +1,8 @@
 //! Ends the keys and holds whose deadlines have passed.
 //!
-//! It reads the deadlines from the stores and the views, and starts a request for each overdue key until that has ended. So a
-//! lost request, a switch and a restart need no rule. At each multiple of the return interval a *sweep* covers all overdue
-//! keys. Between sweeps, only plain keys that have just become due are deleted.
+//! It reads the deadlines from the stores and the views, and starts a request for each overdue key until that has ended. So
+//! a lost request, a switch and a restart need no rule. A *run* covers the keys that have become due since the last one. A
+//! *sweep* covers all overdue keys, in as many runs as their limits need.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ use epochkv_kv::{
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::{TIMER_TOKEN_FLAG, get_next_return_us};
+use super::TIMER_TOKEN_FLAG;
 use crate::context::NodeContext;
 use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
@@ -24,10 +24,12 @@ use crate::{Request, Response};
 
 /// The shortest time between two runs.
 const MIN_RUN_INTERVAL_US: u64 = 10_000;
+/// The time from the end of a sweep to the next one.
+const SWEEP_INTERVAL_US: u64 = 250_000;
 /// The most requests that one run starts. It bounds the delay of the node's other requests.
-const MAX_RUN_REQUEST_COUNT: usize = 4096;
+const MAX_RUN_REQUEST_COUNT: usize = 256;
 /// The most index entries that one run reads.
-const MAX_RUN_ENTRY_COUNT: usize = 65_536;
+const MAX_RUN_ENTRY_COUNT: usize = 8192;
 /// The time after an answer until its key may expire again. This node's replica can learn the result after the origin.
 const REPETITION_DELAY_US: u64 = 500_000;
 /// The time for which one member is responsible for an overdue key. It may be unable to act without being suspected.
@@ -42,13 +44,12 @@ pub(super) struct ExpiryTimer {
     /// The keys in `running` and `answered`.
     started: FxHashSet<ExpiringKey>,
     last_token: u64,
-    /// Where the last sweep has reached its limits. Keys that cannot expire must not keep the later ones from it.
+    /// Where the last run has reached its limits, and a sweep continues. Keys that cannot expire must not keep the later ones from it.
     sweep_cursor: Option<(RangeId, ExpiringKey)>,
     /// The Unix time of the last run.
     passed_ms: u64,
     last_run_us: u64,
-    /// `None` while no key is overdue.
-    next_sweep_us: Option<u64>,
+    next_sweep_us: u64,
     /// `None` while no key has a deadline.
     next_run_us: Option<u64>,
 }
@@ -58,7 +59,6 @@ struct Run<'a> {
     views: &'a Views,
     started: &'a mut FxHashSet<ExpiringKey>,
     passed_ms: u64,
-    is_sweep: bool,
     max_key_count: usize,
     entry_count: usize,
     keys: Vec<(ExpiringKey, ReadResult)>,
@@ -73,9 +73,12 @@ impl ExpiryTimer {
         let (now_us, clock) = (parts.context.get_time_us(), parts.context.get_wall_clock());
         while let Some((_, key)) = self.answered.pop_front_if(|(until_us, _)| *until_us <= now_us) {
             self.started.remove(&key);
+            if self.started.is_empty() {
+                // It returns the memory of a burst.
+                (self.started, self.running, self.answered) = Default::default();
+            }
         }
         self.next_run_us = None;
-        let next_sweep_us = self.next_sweep_us.take();
         let first_times_ms =
             [parts.ranges.find_first_deadline_ms(), views.find_first_deadline_ms()];
         let Some(first_ms) = first_times_ms.into_iter().flatten().min() else { return };
@@ -89,25 +92,19 @@ impl ExpiryTimer {
                 Some(now_us.saturating_add((first_ms - passed_ms).saturating_mul(1000)));
             return;
         }
-        let is_sweep = next_sweep_us.is_some_and(|at_us| at_us <= now_us);
-        if is_sweep || now_us >= self.last_run_us + MIN_RUN_INTERVAL_US {
-            for (key, state) in self.select_keys(passed_ms, is_sweep, views, parts) {
+        if now_us >= self.last_run_us + MIN_RUN_INTERVAL_US {
+            for (key, state) in self.select_keys(passed_ms, views, parts) {
                 self.start_expiry(key, &state, id_time_ms, parts);
             }
             (self.passed_ms, self.last_run_us) = (passed_ms, now_us);
         }
-        let next_sweep_us = next_sweep_us
-            .filter(|_| !is_sweep)
-            .unwrap_or_else(|| get_next_return_us(parts.context));
-        self.next_sweep_us = Some(next_sweep_us);
-        self.next_run_us = Some(next_sweep_us.min(self.last_run_us + MIN_RUN_INTERVAL_US));
+        self.next_run_us = Some(self.last_run_us + MIN_RUN_INTERVAL_US);
     }
 
     /// Returns the keys that this run expires, with their states.
     fn select_keys(
         &mut self,
         passed_ms: u64,
-        is_sweep: bool,
         views: &Views,
         parts: &NodeParts,
     ) -> Vec<(ExpiringKey, ReadResult)> {
@@ -117,17 +114,14 @@ impl ExpiryTimer {
         let max_key_count =
             max_running_count.saturating_sub(self.running.len()).min(MAX_RUN_REQUEST_COUNT);
         let started = &mut self.started;
-        let mut run = Run {
-            passed_ms,
-            is_sweep,
-            views,
-            started,
-            max_key_count,
-            entry_count: 0,
-            keys: Vec::new(),
-        };
+        let mut run =
+            Run { passed_ms, views, started, max_key_count, entry_count: 0, keys: Vec::new() };
+        let cursor = self.sweep_cursor.take();
+        let is_sweep = cursor.is_some() || context.get_time_us() >= self.next_sweep_us;
+        if is_sweep {
+            self.next_sweep_us = context.get_time_us() + SWEEP_INTERVAL_US;
+        }
         let start_ms = if is_sweep { 0 } else { self.passed_ms + 1 };
-        let cursor = self.sweep_cursor.take_if(|_| is_sweep);
         let mut ids = Vec::from_iter(ranges.iter_overdue_ranges(passed_ms));
         let first_id = cursor.as_ref().map(|&(id, _)| id);
         ids.sort_unstable_by_key(|&id| (Some(id) < first_id, id));
@@ -141,9 +135,7 @@ impl ExpiryTimer {
                 .take_while(|entry| entry.deadline_ms <= passed_ms)
             {
                 if run.is_full() {
-                    if is_sweep {
-                        self.sweep_cursor = Some((replica.id, entry));
-                    }
+                    self.sweep_cursor = Some((replica.id, entry));
                     return run.keys;
                 }
                 run.offer_key(entry, &replica);
@@ -232,7 +224,7 @@ impl Run<'_> {
             .lifetime
             .find_deadline()
             .is_some_and(|deadline| deadline.unix_ms == entry.deadline_ms);
-        if is_current && (self.is_sweep || !state.lifetime.is_hold()) {
+        if is_current {
             self.started.insert(entry.clone());
             self.keys.push((entry, state));
         }

@@ -224,6 +224,17 @@ fn lost_expiry_is_repeated() {
 }
 
 #[test]
+fn pause_of_draining_delays_no_expiry() {
+    let pauses = (1..=5)
+        .flat_map(|node| create_script(CREATION_MS - 100, Action::PauseDraining(NodeId(node))));
+    let script =
+        [pauses.collect(), create_hold(CREATION_MS, 0, 2_000), poll_key("leg/1", 6_000..15_000)];
+    let report = run_script(PinnedProtocol::Timestamp, &script);
+    assert_change_time(&report, Some(CAPACITY), 7_000..7_500);
+    assert_eq!(report.load_counters.get_count("expiry_without_effect"), 0);
+}
+
+#[test]
 fn late_replica_keeps_the_deadline() {
     let script = [
         inject_fault(CREATION_MS - 1_000, &[2], NodeFault::Pause, 9_000),

@@ -24,10 +24,11 @@ impl SoldOutKeys {
 
     /// Returns the number of which the stamp of `transaction` must be a multiple.
     pub fn get_alignment_us(&self, transaction: &Transaction) -> u64 {
-        let has_contended_return = transaction
-            .operations
-            .iter()
-            .any(|item| is_return(&item.operation) && self.0.contains_key(&xxh3_64(&item.key)));
+        // No client waits for an expiry, and its origin may take no bookings that show the contention.
+        let has_contended_return = transaction.operations.iter().any(|item| {
+            item.operation.is_expiry()
+                || (is_return(&item.operation) && self.0.contains_key(&xxh3_64(&item.key)))
+        });
         if has_contended_return { ALIGNMENT_US } else { 1 }
     }
 
