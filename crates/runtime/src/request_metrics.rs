@@ -71,16 +71,20 @@ impl Default for RequestMetrics {
 }
 
 impl RequestMetrics {
-    /// Records responses that are released at `now`, each with the time of its submission.
+    /// Records responses that are released at `now`, each with the time of its submission, and whether its request can have an effect.
     pub fn record<'a>(
         &self,
         now: Instant,
-        responses: impl IntoIterator<Item = (&'a Response, Instant)>,
+        responses: impl IntoIterator<Item = (&'a Response, Instant, bool)>,
     ) {
         let mut windows = self.0.lock();
         windows.advance_window(now);
-        for (response, submitted_at) in responses {
-            windows.record_response(response, now.saturating_duration_since(submitted_at));
+        for (response, submitted_at, has_effect) in responses {
+            windows.record_response(
+                response,
+                now.saturating_duration_since(submitted_at),
+                has_effect,
+            );
         }
     }
 
@@ -136,14 +140,12 @@ impl Windows {
         self.current_start += WINDOW;
     }
 
-    fn record_response(&mut self, response: &Response, latency: Duration) {
+    fn record_response(&mut self, response: &Response, latency: Duration, has_effect: bool) {
         let failure_index = match response {
             Response::Get(_) => return self.record_latency(0, latency),
-            Response::Write(_)
-            | Response::Batch(_)
-            | Response::Transaction(_)
-            | Response::Hold(_) => {
-                return self.record_latency(1, latency);
+            Response::Write(_) | Response::Batch(_) => return self.record_latency(1, latency),
+            Response::Transaction(_) | Response::Hold(_) => {
+                return self.record_latency(usize::from(has_effect), latency);
             }
             Response::Scan(_) => return self.record_latency(2, latency),
             Response::Configure(_) | Response::Query(_) | Response::Copy(_) => return,
@@ -172,7 +174,7 @@ fn add_histograms(sums: &mut [Histogram<u64>; 3], addends: &[Histogram<u64>; 3])
 
 #[cfg(test)]
 mod tests {
-    use epochkv_kv::ReadResult;
+    use epochkv_kv::{ReadResult, TransactionResult, TransactionStatus};
 
     use super::*;
 
@@ -181,8 +183,19 @@ mod tests {
         let metrics = RequestMetrics::default();
         let start = Instant::now();
         let read = Response::Get(ReadResult::new(None, 0));
+        let several_reads = Response::Transaction(TransactionResult {
+            status: TransactionStatus::Applied,
+            operations: Vec::new(),
+        });
         let now = start + Duration::from_micros(100);
-        metrics.record(now, [(&read, start), (&read, start), (&Response::Unknown, start)]);
+        metrics.record(
+            now,
+            [
+                (&read, start, false),
+                (&several_reads, start, false),
+                (&Response::Unknown, start, true),
+            ],
+        );
 
         assert_eq!(metrics.get_recent_latency(now + WINDOW).reads, [(100, 2)]);
         assert_eq!(metrics.get_recent_latency(now + 5 * WINDOW).reads, []);

@@ -137,9 +137,9 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// Delivers a response that does not come from the node, and records it in `metrics`.
+    /// Delivers a failure that does not come from the node, and records it in `metrics`.
     pub(super) fn send_response(&self, response: Response, now: Instant, metrics: &RequestMetrics) {
-        metrics.record(now, (!self.is_query).then_some((&response, self.submitted_at)));
+        metrics.record(now, (!self.is_query).then_some((&response, self.submitted_at, false)));
         self.sink.send(self.tag, response);
     }
 }
@@ -195,8 +195,13 @@ impl PendingRequests {
             .iter()
             .for_each(|(call_id, _)| prefetch_value(&self.callers[*call_id as u32 as usize]));
         let samples = responses.iter().filter_map(|(call_id, response)| {
-            let PendingCall { caller, is_expired, .. } = &self.callers[*call_id as u32 as usize];
-            (!caller.is_query && !is_expired).then_some((response, caller.submitted_at))
+            let PendingCall { caller, is_expired, has_effect } =
+                &self.callers[*call_id as u32 as usize];
+            (!caller.is_query && !is_expired).then_some((
+                response,
+                caller.submitted_at,
+                *has_effect,
+            ))
         });
         metrics.record(Instant::now(), samples);
         for (call_id, response) in responses {
