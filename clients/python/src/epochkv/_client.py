@@ -3,6 +3,7 @@
 import json
 import sys
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
 from pathlib import Path
 from types import TracebackType
 from typing import TypeVar
@@ -54,7 +55,7 @@ _WriteRequest = (
     | proto.TransactionRequest
     | proto.HoldRequest
 )
-_Response = TypeVar("_Response", proto.WriteResponse, proto.TransactionResponse, proto.HoldResponse)
+_Result = TypeVar("_Result")
 # The method for each kind of a `TransactionOperation` that is also a single write.
 _WRITE_METHODS = {
     "put": "Put",
@@ -242,14 +243,10 @@ class Client:
         request = proto.TransactionRequest(
             operations=encode_operations(operations), returns_values=returns_values
         )
-        decode = proto.TransactionResponse.FromString
-        if all(item.WhichOneof("kind") in ("get", "check") for item in request.operations):
-            response = decode(
-                self._transport.call(_SERVICE + "Transact", request.SerializeToString())
-            )
-        else:
-            response = self._write("Transact", request, request_id, decode)
-        return TransactionResult.from_message(response)
+        if any(item.WhichOneof("kind") not in ("get", "check") for item in request.operations):
+            return self._write("Transact", request, request_id, _decode_transaction)
+        encoded = self._transport.call(_SERVICE + "Transact", request.SerializeToString())
+        return _decode_transaction(encoded, b"")
 
     def reserve_all(
         self, legs: Legs, *, returns_values: bool = False, request_id: bytes | str | None = None
@@ -317,7 +314,7 @@ class Client:
         For a transaction, `key` is any of its keys, and an abort gives `CONDITION_FAILED`.
         """
         request = proto.ResolveRequest(key=encode_bytes(key))
-        return self._call_write("Resolve", request, encode_bytes(request_id))
+        return self._write("Resolve", request, encode_bytes(request_id), _decode_write)
 
     def scan(
         self,
@@ -344,23 +341,7 @@ class Client:
 
     def _write_key(self, operation: Operation, request_id: bytes | str | None) -> WriteResult:
         ((field, request),) = operation.encode_message().ListFields()
-        return self._call_write(_WRITE_METHODS[field.name], request, request_id)
-
-    def _call_write(
-        self, method: str, request: _WriteRequest, request_id: bytes | str | None
-    ) -> WriteResult:
-        response = self._write(method, request, request_id, proto.WriteResponse.FromString)
-        has_transaction = response.HasField("transaction")
-        return WriteResult(
-            status=WriteStatus(response.status),
-            version=response.version,
-            was_present=response.was_present,
-            counter=response.counter if response.HasField("counter") else None,
-            previous_value=response.previous_value if response.HasField("previous_value") else None,
-            transaction=TransactionResult.from_message(response.transaction)
-            if has_transaction
-            else None,
-        )
+        return self._write(_WRITE_METHODS[field.name], request, request_id, _decode_write)
 
     def _change_hold(
         self,
@@ -370,34 +351,25 @@ class Client:
         request_id: bytes | str | None,
     ) -> HoldResult:
         request.key = encode_bytes(key)
-        response = self._write("Hold", request, request_id, proto.HoldResponse.FromString)
-        return HoldResult(
-            status=WriteStatus(response.status),
-            hold_id=request.request_id if hold_id is None else encode_bytes(hold_id),
-            failed_leg_index=response.failed_leg_index
-            if response.HasField("failed_leg_index")
-            else None,
-        )
+        given_id = None if hold_id is None else encode_bytes(hold_id)
+        return self._write("Hold", request, request_id, partial(_decode_hold, given_id))
 
     def _write(
         self,
         method: str,
         request: _WriteRequest,
         request_id: bytes | str | None,
-        decode: Callable[[bytes], _Response],
-    ) -> _Response:
+        decode: Callable[[bytes, bytes], _Result],
+    ) -> _Result:
         id_message = request.put if isinstance(request, proto.PutExpiringRequest) else request
 
-        def send_write(attempt_id: bytes | str) -> _Response:
+        def send_write(attempt_id: bytes | str) -> _Result:
             id_message.request_id = sent_id = encode_bytes(attempt_id)
             if not sent_id:
                 # The node would make a new ID for every attempt.
                 raise ValueError("request_id is empty")
-            response = decode(
-                self._transport.call(_SERVICE + method, request.SerializeToString(), sent_id)
-            )
-            self._check_request_id(response, sent_id)
-            return response
+            encoded = self._transport.call(_SERVICE + method, request.SerializeToString(), sent_id)
+            return decode(encoded, sent_id)
 
         try:
             with self._transport.share_deadline():
@@ -413,6 +385,10 @@ class Client:
                     if request_id is not None:
                         raise
                 return send_write(self.create_request_id())
+        except IdExpiredError:
+            # The nodes' clocks may have gone forward after the reading.
+            self._clock.expire_reading()
+            raise
         except (KeyboardInterrupt, SystemExit) as interrupt:
             # The write may take effect. The exception keeps its type, so that the program exits.
             if sent_id := id_message.request_id:
@@ -421,18 +397,40 @@ class Client:
                     interrupt.add_note(f"outcome unknown; resolve request_id {sent_id!r}")
             raise
 
-    def _check_request_id(self, response: _Response, request_id: bytes) -> None:
-        """Raises the error for an expired or mismatched ID."""
-        is_transaction = isinstance(response, proto.TransactionResponse)
-        if response.status == (
-            proto.TRANSACTION_STATUS_ID_EXPIRED if is_transaction else proto.WRITE_STATUS_ID_EXPIRED
-        ):
-            # The nodes' clocks may have gone forward after the reading.
-            self._clock.expire_reading()
-            raise IdExpiredError(request_id)
-        if response.status == (
-            proto.TRANSACTION_STATUS_ID_MISMATCH
-            if is_transaction
-            else proto.WRITE_STATUS_ID_MISMATCH
-        ):
-            raise IdMismatchError(request_id)
+
+def _decode_status(status: int, request_id: bytes) -> WriteStatus:
+    if status == proto.WRITE_STATUS_ID_EXPIRED:
+        raise IdExpiredError(request_id)
+    if status == proto.WRITE_STATUS_ID_MISMATCH:
+        raise IdMismatchError(request_id)
+    return WriteStatus(status)
+
+
+def _decode_write(encoded: bytes, request_id: bytes) -> WriteResult:
+    response = proto.WriteResponse.FromString(encoded)
+    transaction = None
+    if response.HasField("transaction"):
+        transaction = TransactionResult.from_message(response.transaction)
+    return WriteResult(
+        status=_decode_status(response.status, request_id),
+        version=response.version,
+        was_present=response.was_present,
+        counter=response.counter if response.HasField("counter") else None,
+        previous_value=response.previous_value if response.HasField("previous_value") else None,
+        transaction=transaction,
+    )
+
+
+def _decode_transaction(encoded: bytes, request_id: bytes) -> TransactionResult:
+    response = proto.TransactionResponse.FromString(encoded)
+    if response.status == proto.TRANSACTION_STATUS_ID_EXPIRED:
+        raise IdExpiredError(request_id)
+    if response.status == proto.TRANSACTION_STATUS_ID_MISMATCH:
+        raise IdMismatchError(request_id)
+    return TransactionResult.from_message(response)
+
+
+def _decode_hold(hold_id: bytes | None, encoded: bytes, request_id: bytes) -> HoldResult:
+    response = proto.HoldResponse.FromString(encoded)
+    index = response.failed_leg_index if response.HasField("failed_leg_index") else None
+    return HoldResult(_decode_status(response.status, request_id), hold_id or request_id, index)
