@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from epochkv import Client
+from epochkv import Client, Put
 
 DURATION_S = 0.3
 SCAN_KEY_COUNT = 1000
@@ -38,6 +38,29 @@ def check_scan(client: Client, prefix: str) -> None:
         raise RuntimeError(f"prefix {prefix} has {key_count} keys, expected {SCAN_KEY_COUNT}")
 
 
+def hold_and_release(client: Client, legs: dict[str, int]) -> None:
+    """Creates a hold, and releases it."""
+    hold = client.create_hold("client-speed/hold", legs, 60)
+    if not client.release_hold("client-speed/hold", hold.hold_id).is_applied:
+        raise RuntimeError(f"the hold has status {hold.status.name}, and was not released")
+
+
+def print_transaction_latencies(client: Client) -> None:
+    """Prints one table row for each request on several keys, and each size."""
+    for key_count, value_bytes in ((3, 1 << 10), (127, 10), (3, 1 << 20)):
+        keys = [f"client-speed/many/{index}" for index in range(key_count)]
+        puts = [Put(key, os.urandom(value_bytes)) for key in keys]
+        print_latency(f"Put, {key_count} keys, {value_bytes} B", partial(client.transact, puts))
+        print_latency(f"Get, {key_count} keys, {value_bytes} B", partial(client.get_many, keys))
+    for key_count in (3, 127):
+        legs = {f"client-speed/leg/{index}": 1 for index in range(key_count)}
+        client.transact(Put(leg, str(10**9)) for leg in legs)
+        print_latency(f"Reserve, {key_count} keys", partial(client.reserve_all, legs))
+        print_latency(
+            f"Hold and release, {key_count} keys", partial(hold_and_release, client, legs)
+        )
+
+
 def main() -> None:
     """Prints one table row for each operation and value size."""
     with Client(Client.load_endpoints(sys.argv[1])[:1]) as client:
@@ -49,6 +72,7 @@ def main() -> None:
         for index in range(SCAN_KEY_COUNT):
             client.put(f"client-speed/scan/{index:04}", os.urandom(1 << 10))
         print_latency("Scan, 1024 B", partial(check_scan, client, "client-speed/scan/"))
+        print_transaction_latencies(client)
 
 
 if __name__ == "__main__":

@@ -13,3 +13,4 @@ mod range;
 mod runner;
 mod salvage;
 mod snapshots;
+mod transactions;

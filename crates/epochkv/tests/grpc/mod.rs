@@ -9,6 +9,7 @@ mod quorum_loss;
 mod reconnection;
 mod roles;
 mod scans;
+mod transactions;
 
 use epochkv_client::proto::{self, key_value_client::KeyValueClient};
 use epochkv_client::{Error, RefusalReason};

@@ -48,6 +48,11 @@ async fn streamed_requests_need_their_role() {
         assert_access(client.add("key", 1).await, role, Role::Write);
         assert_access(client.delete("key").await, role, Role::Write);
         assert_access(client.resolve("key", "id").await, role, Role::Write);
+        assert_access(client.get_many(["key", "other"]).await, role, Role::Read);
+        assert_access(client.get_hold("key").await, role, Role::Read);
+        assert_access(client.transact().get("key").delete("other").await, role, Role::Write);
+        assert_access(client.release_hold("key", "id").await, role, Role::Write);
+        assert_access(client.set_ttl("key", None).await, role, Role::Write);
         assert_access(client.write("key", restore).await, role, Role::Admin);
     }
 }

@@ -5,6 +5,7 @@
 mod clock_cluster;
 
 mod future_horizon;
+mod new_requests;
 mod recorder;
 mod recording;
 mod releases;

@@ -1,0 +1,123 @@
+//! Transactions, expiry and holds through the Rust client and through unary calls.
+
+use std::time::Duration;
+
+use epochkv_client::RefusalReason::Invalid;
+use epochkv_client::proto::{self, transaction_operation::Kind};
+use epochkv_client::{Client, Condition, Error, TransactionStatus, WriteStatus};
+use epochkv_kv::{MAX_VALUE_SIZE, parse_counter};
+use futures::future::join_all;
+
+use super::{assert_refused, connect_stub};
+use crate::common::{connect_client, create_client_command, start_cluster, wait_until};
+
+const LEGS: [&str; 2] = ["leg/1", "leg/2"];
+
+async fn read_units(client: &Client) -> Vec<i64> {
+    let results = client.get_many(LEGS).await.unwrap();
+    results.iter().map(|result| parse_counter(result.value.as_ref().unwrap()).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn concurrent_bookings_sell_exactly_the_capacity_and_reads_see_whole_ones() {
+    let cluster = start_cluster(3).await;
+    let output = create_client_command(&cluster).args(["range", "split"]).args(LEGS).output();
+    assert!(output.unwrap().status.success());
+    let client = connect_client(&cluster, None).await;
+    client.transact().put(LEGS[0], "700").put(LEGS[1], "500").await.unwrap();
+    let book = async |index: usize| {
+        let booking = client.reserve_all(LEGS.map(|leg| (leg, 1)));
+        let booking = booking.put_if(format!("booking/{index}"), "x", Condition::Absent);
+        let result = booking.with_request_id(index.to_string()).await.unwrap();
+        let units = read_units(&client).await;
+        assert_eq!(units[0] - units[1], 200);
+        result
+    };
+    let results = join_all((0..600).map(book)).await;
+    assert_eq!(read_units(&client).await, [200, 0]);
+    assert_eq!(join_all((0..600).map(book)).await, results, "a retry gets the original result");
+    let is_aborted = |index: &usize| results[*index].status == TransactionStatus::Aborted;
+    let aborted = Vec::from_iter((0..600).filter(is_aborted));
+    assert_eq!(aborted.len(), 100);
+    assert!(results[aborted[0]].iter_failures().eq([(1, WriteStatus::OutOfBounds)]));
+
+    let resolved = client.resolve(LEGS[0], aborted[0].to_string()).await.unwrap();
+    assert_eq!(
+        (resolved.status, resolved.counter, resolved.previous_value),
+        (WriteStatus::ConditionFailed, None, None)
+    );
+    let mismatch = client.reserve_all(LEGS.map(|leg| (leg, 2))).with_request_id("0").await;
+    assert_eq!(mismatch, Err(Error::IdMismatch { request_id: "0".into() }));
+}
+
+#[tokio::test]
+async fn largest_transaction_and_reply_pass_and_larger_ones_are_refused() {
+    let cluster = start_cluster(3).await;
+    let client = connect_client(&cluster, None).await;
+    let (keys, value) = (["a", "b", "c", "d"], vec![7; MAX_VALUE_SIZE - 100]);
+    let create_puts =
+        || keys.iter().fold(client.transact(), |builder, key| builder.put(*key, value.clone()));
+    assert_refused(create_puts().put("e", value.clone()).await, Invalid, "exceeds");
+    assert_eq!(create_puts().await.unwrap().status, TransactionStatus::Applied);
+    let results = client.get_many(keys.repeat(2)).await.unwrap();
+    assert!(results.iter().map(|result| result.value.as_deref()).eq([Some(&value[..]); 8]));
+    assert_refused(client.get_many(keys.repeat(3)).await, Invalid, "exceed");
+    assert_refused(client.get_many(["a"; 1_000]).await, Invalid, "1000");
+    assert_refused(client.transact().await, Invalid, "operation_count 0");
+    // Their operations exceed what one batch may have.
+    let reads = join_all((0..600).map(|_| client.get_many(["e"; 128]))).await;
+    assert!(reads.into_iter().all(|results| results.unwrap()[127].value.is_none()));
+}
+
+#[tokio::test]
+async fn hold_and_key_expire() {
+    let cluster = start_cluster(3).await;
+    let client = connect_client(&cluster, None).await;
+    let (long_ttl, short_ttl) = (Duration::from_secs(900), Duration::from_millis(50));
+    client.transact().put(LEGS[0], "5").put(LEGS[1], "5").await.unwrap();
+    for (key, ttl) in [("kept", long_ttl), ("expired", short_ttl)] {
+        let result = client.create_hold(key, key, LEGS.map(|leg| (leg, 2)), ttl).await.unwrap();
+        assert_eq!(result.status, WriteStatus::Applied);
+    }
+    client.put_expiring("key", "x", long_ttl).await.unwrap();
+    let deadline = client.get("key").await.unwrap().lifetime.find_deadline().unwrap();
+    assert!((800_000..=900_000).contains(&deadline.ttl_ms), "{deadline:?}");
+    client.set_ttl("key", Some(short_ttl)).await.unwrap();
+    wait_until("the units return", async || read_units(&client).await == [3, 3]).await;
+    wait_until("the key expires", async || client.get("key").await.unwrap().value.is_none()).await;
+    let late = client.transact().confirm_hold("expired", "expired").put("booking", "x").await;
+    assert!(late.unwrap().iter_failures().eq([(0, WriteStatus::HoldExpired)]));
+    assert!(client.get("kept").await.unwrap().lifetime.is_hold());
+    assert_eq!(client.get_hold("kept").await.unwrap().unwrap().0.legs.len(), 2);
+    assert_eq!(client.release_hold("kept", "kept").await.unwrap().status, WriteStatus::Applied);
+    assert_eq!(read_units(&client).await, [5, 5]);
+}
+
+#[tokio::test]
+async fn malformed_unary_requests_are_refused() {
+    let cluster = start_cluster(1).await;
+    let mut stub = connect_stub(&cluster).await;
+    let put = proto::PutRequest { key: "key".into(), ..Default::default() };
+    let with_id = proto::PutRequest { request_id: "id".into(), ..put.clone() };
+    let without_expiry = proto::PutExpiringRequest { put: Some(put.clone()), expiry: None };
+    for kind in [None, Some(Kind::Put(with_id)), Some(Kind::PutExpiring(without_expiry.into()))] {
+        let create_operation = |kind| proto::TransactionOperation { kind, is_optional: false };
+        let operations = [Some(Kind::Put(put.clone())), kind].map(create_operation).into();
+        let request = proto::TransactionFields { operations, ..Default::default() };
+        assert_refused(
+            stub.transact(proto::TransactionRequest::from(request)).await,
+            Invalid,
+            "index 1",
+        );
+    }
+    let expiry = Some(proto::Expiry { kind: Some(proto::expiry::Kind::TtlMs(0)) });
+    let request = proto::PutExpiringRequest { put: Some(put), expiry };
+    assert_refused(stub.put_expiring(request).await, Invalid, "ttl_ms is 0");
+    let legs = vec![proto::HoldLeg { key: "leg".into(), amount: 1 }];
+    let create =
+        proto::hold_request::Action::Create(proto::CreateHoldFields { ttl_ms: 1, legs }.into());
+    let request =
+        proto::HoldRequest { key: "key".into(), action: Some(create), ..Default::default() };
+    assert_refused(stub.hold(request).await, Invalid, "request_id");
+    assert_eq!(connect_client(&cluster, None).await.get("key").await.unwrap().version, 0);
+}
