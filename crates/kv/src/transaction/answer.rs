@@ -39,11 +39,10 @@ impl TransactionStatus {
 /// What a [`TransactionResult`] says about one operation. In an aborted transaction, a success has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OperationResult {
-    /// The operation is not required, and the transaction returns no values. Or the result answers a retry, and an
-    /// operator has removed the request record of the operation's key.
+    /// The operation is not required, and the transaction returns no values. Or the result answers a retry, and the request
+    /// record of the operation's key has been removed or has just expired.
     Unreported,
-    /// The operation is required, and the transaction returns no values, or is applied and has lost that record. See also
-    /// [`MAX_TRANSACTION_RESULT_BYTES`].
+    /// The operation is required, and the transaction returns no values; see also [`MAX_TRANSACTION_RESULT_BYTES`].
     Status(WriteStatus),
     /// The result that the operation has as a single-key command. That of a get has the value in `previous_value`.
     Exact(WriteResult),
@@ -174,7 +173,7 @@ impl Transaction {
                         operations[index] = OperationResult::Exact(result);
                         continue;
                     }
-                    _ if !item.is_required => None,
+                    _ if has_exact_results || !item.is_required => None,
                     (Some(result), _) => Some(result.status),
                     (None, PartAnswer::FailedEarly) => find_early_failure(&item.operation),
                     (None, _) => (answer == PartAnswer::Succeeded

@@ -98,3 +98,21 @@ fn get_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
     values.sort_unstable();
     values.get(values.len().checked_sub(1)? / 2).copied()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn promise_stays_below_a_reserved_stamp_and_never_decreases() {
+        let mut clock = ProtocolClock::default();
+        clock.set_reserved_stamp(Some(Timestamp(1_002)), 1_000);
+        let stamps = [(); 4].map(|_| clock.take_timestamp(1_000).0);
+        assert_eq!(stamps, [1_001, 1_002, 1_002, 1_002]);
+        clock.follow_peer(2_000, Timestamp(5_000), None);
+        assert_eq!((clock.get_promise(2_000).0, clock.get_reading(2_000).0), (1_001, 5_000));
+        clock.set_reserved_stamp(None, 2_000);
+        clock.set_reserved_stamp(Some(Timestamp(4_000)), 2_000);
+        assert_eq!((clock.get_promise(3_000).0, clock.take_timestamp(3_000).0), (5_000, 5_001));
+    }
+}

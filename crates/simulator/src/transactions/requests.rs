@@ -85,11 +85,17 @@ pub(super) fn check_result_form(
         matches!(result.status, TransactionStatus::Applied | TransactionStatus::Aborted);
     let expected_count = if has_executed { transaction.operations.len() } else { 0 };
     let may_expire = !transaction.is_read_only() && !is_permanent_id(&transaction.request_id);
+    let value_count =
+        transaction.operations.iter().filter(|item| item.operation.returns_value()).count();
+    let may_omit_values = value_count * epochkv_kv::MAX_VALUE_SIZE
+        > epochkv_kv::MAX_TRANSACTION_RESULT_BYTES
+        && !transaction.is_read_only();
     let mut pairs = transaction.operations.iter().zip(&result.operations);
     let is_valid = result.operations.len() == expected_count
         && pairs.all(|(item, result)| match result {
             OperationResult::Exact(_) => true,
             OperationResult::Unreported if may_expire || item.key == REMOVAL_LEG => true,
+            OperationResult::Status(_) if may_omit_values && item.operation.returns_value() => true,
             OperationResult::Status(_) => !transaction.has_exact_results(),
             OperationResult::Unreported => !transaction.has_exact_results() && !item.is_required,
         });

@@ -26,5 +26,6 @@ mod scripts;
 mod slow_nodes_in_moves;
 mod splits;
 mod switches;
+mod transaction_origin;
 mod transaction_recovery;
 mod transfers;

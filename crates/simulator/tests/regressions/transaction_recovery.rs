@@ -12,24 +12,24 @@ use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
 use super::scripts::*;
 
 /// Its range is the first. It starts with 10 units.
-const LEG: &str = "a-leg";
+pub const LEG: &str = "a-leg";
 const NEIGHBOR: &str = "a-neighbor";
 /// Its range is the second.
-const RECORD: &str = "z-record";
+pub const RECORD: &str = "z-record";
 /// By this time the ranges have moved apart.
-const BOOKING_MS: u64 = 20_000;
-const PROTOCOLS: [PinnedProtocol; 3] =
+pub const BOOKING_MS: u64 = 20_000;
+pub const PROTOCOLS: [PinnedProtocol; 3] =
     [PinnedProtocol::Timestamp, PinnedProtocol::Dependency, LEADER];
 
 /// A cluster with two ranges that share no member.
-struct Cluster {
+pub struct Cluster {
     protocol: PinnedProtocol,
-    leg_nodes: Vec<u32>,
-    record_nodes: Vec<u32>,
+    pub leg_nodes: Vec<u32>,
+    pub record_nodes: Vec<u32>,
 }
 
 impl Cluster {
-    fn new(protocol: PinnedProtocol) -> Self {
+    pub fn new(protocol: PinnedProtocol) -> Self {
         let mut cluster = Self { protocol, leg_nodes: Vec::new(), record_nodes: Vec::new() };
         let scenario =
             cluster.create_scenario(&[create_script(BOOKING_MS, Action::RecordAllEpochs)]);
@@ -44,7 +44,7 @@ impl Cluster {
         cluster
     }
 
-    fn create_scenario(&self, parts: &[Script]) -> Scenario {
+    pub fn create_scenario(&self, parts: &[Script]) -> Scenario {
         let setup = [
             send_command(START_MS, 1, create_split("m")),
             check_response(
@@ -63,12 +63,12 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn run_script(&self, parts: &[Script]) -> Counters {
+    pub fn run_script(&self, parts: &[Script]) -> Counters {
         run_passing_scenario(self.create_scenario(parts)).load_counters
     }
 
     /// Returns the steps that retry the booking at `time_ms`, and check that it has then been applied exactly once.
-    fn check_retry(&self, time_ms: u64) -> Script {
+    pub fn check_retry(&self, time_ms: u64) -> Script {
         let node = self.leg_nodes[1];
         [
             check_response(time_ms, node, create_booking(), is_applied),
@@ -79,15 +79,15 @@ impl Cluster {
     }
 }
 
-fn create_addition(delta: i64) -> Operation {
+pub fn create_addition(delta: i64) -> Operation {
     Operation::Add { delta, min: Some(0), max: None, if_present: false }
 }
 
-fn write_key(key: &'static str, request_id: &'static str, operation: Operation) -> Request {
+pub fn write_key(key: &'static str, request_id: &'static str, operation: Operation) -> Request {
     Request::Write(Command { key: key.into(), request_id: request_id.into(), operation })
 }
 
-fn create_booking() -> Request {
+pub fn create_booking() -> Request {
     let put =
         Operation::Put { value: "1".into(), condition: Condition::Absent, returns_previous: false };
     let operations = [(LEG, create_addition(-1)), (RECORD, put)].map(|(key, operation)| {
@@ -104,7 +104,7 @@ fn create_scan(start: &'static str, limit: u32) -> Request {
     Request::Scan(Scan { start: start.into(), end: None, limit, omits_values: false })
 }
 
-fn check_response(
+pub fn check_response(
     time_ms: u64,
     node: u32,
     request: Request,
@@ -113,7 +113,7 @@ fn check_response(
     create_script(time_ms, Action::CheckResponse(NodeId(node), request, is_expected))
 }
 
-fn is_applied(response: &Response) -> bool {
+pub fn is_applied(response: &Response) -> bool {
     matches!(response, Response::Transaction(result) if result.status == TransactionStatus::Applied)
 }
 
@@ -121,7 +121,7 @@ fn is_unavailable(response: &Response) -> bool {
     matches!(response, Response::Refused(Refusal::Unavailable))
 }
 
-fn has_value<const VALUE: i64>(response: &Response) -> bool {
+pub fn has_value<const VALUE: i64>(response: &Response) -> bool {
     matches!(response, Response::Get(read) if read.value == Some(VALUE.to_string().into()))
 }
 

@@ -127,6 +127,14 @@ impl Origin {
             return None;
         }
         let void_part = pending.describe_void_part(attempt, part_index);
+        let state = &pending.attempts[index].parts[part_index];
+        let (proposer, was_reported) = (state.proposer, state.progress != PartProgress::Sent);
+        if !was_reported && matches!(status, AttemptStatus::Void | AttemptStatus::Unclear) {
+            // Behind a relay, the loss of a part is the only sign that its proposer has failed.
+            self.proposers.record_refusal(key, proposer, parts);
+        }
+        let pending =
+            self.transactions.get_mut(&attempt.counter).expect("the attempt was just found");
         let state = &mut pending.attempts[index].parts[part_index];
         match status {
             AttemptStatus::Missing => {}
