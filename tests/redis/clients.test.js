@@ -1,6 +1,7 @@
 /** @file node-redis and ioredis, with their default settings. `.ci/suites/redis` starts the cluster. */
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
@@ -8,7 +9,7 @@ import { test } from "node:test";
 import { Redis } from "ioredis";
 import { createClient } from "redis";
 
-/** @type {{nodes: [{resp: string}]}} */
+/** @type {{nodes: [{resp: string, grpc: string}]}} */
 const cluster = JSON.parse(readFileSync(process.env.EPOCHKV_CLUSTER ?? "", "utf8"));
 const url = `redis://${cluster.nodes[0].resp}`;
 
@@ -36,7 +37,7 @@ for (const options of /** @type {const} */ ([{}, { RESP: 2 }, { RESP: 3 }])) {
       4,
       "4",
     ]);
-    await assert.rejects(client.multi().del(key).exec(), /MULTI is not supported/);
+    assert.deepEqual(await client.multi().incr(key).expire(key, 100).exec(), [5, 1]);
     assert.equal(await client.del(key), 1);
 
     const keys = createKeys(key);
@@ -59,10 +60,53 @@ test("ioredis", async (context) => {
   assert.deepEqual(await client.call("ONCE", booking), [2, -3]);
   const results = await client.pipeline().incr(key).incr(key).get(key).exec();
   assert.deepEqual(results?.flat(), [null, 3, null, 4, null, "4"]);
-  await assert.rejects(client.multi().del(key).exec(), /EXECABORT/);
+  assert.deepEqual((await client.multi().incr(key).expire(key, 100).exec())?.flat(), [
+    null,
+    5,
+    null,
+    1,
+  ]);
   assert.equal(await client.del(key), 1);
 
   const keys = createKeys(key);
   await Promise.all(keys.map((item) => client.set(item, "1")));
   assert.deepEqual((await client.scanStream({ match: `${key}/*` }).toArray()).flat(), keys);
+});
+
+// A new connection has no watch, so either the client must not reconnect, or the transaction needs a condition.
+test("at most one of two ioredis clients commits after their node has restarted", async (context) => {
+  const key = randomUUID();
+  const reconnecting = [new Redis(url), new Redis(url)];
+  const closing = [0, 1].map(() => new Redis(url, { retryStrategy: () => null }));
+  await reconnecting[0]?.set(key, "free");
+  for (const client of [...reconnecting, ...closing]) {
+    context.after(() => client.disconnect());
+    client.on("error", () => {});
+    await client.watch(key);
+    assert.equal(await client.get(key), "free");
+  }
+  const runEpochkv = (/** @type {string[]} */ ...words) =>
+    execFileSync(process.env.EPOCHKV ?? "", words);
+  runEpochkv("fault", "kill", "1");
+  runEpochkv("fault", "start", "1");
+  runEpochkv("--timeout", "60s", "--endpoints", cluster.nodes[0].grpc, "get", key);
+  await Promise.allSettled([...reconnecting, ...closing].map((client) => client.ping()));
+
+  for (const client of closing) {
+    await assert.rejects(client.multi().set(key, "taken").exec(), /Connection is closed/);
+  }
+  const commits = reconnecting.map((client, index) =>
+    client
+      .pipeline()
+      .call("MULTI")
+      .call("SET", key, "taken", "IFEQ", "free")
+      .call("SET", `${key}/${index}`, "1")
+      .call("COMMIT")
+      .exec(),
+  );
+  const errors = (await Promise.all(commits)).map(
+    (replies) => replies?.[3]?.[0]?.message.split(" ")[0],
+  );
+  assert.deepEqual(errors.sort(), ["ABORTED", undefined]);
+  assert.equal(await reconnecting[0]?.exists(`${key}/0`, `${key}/1`), 1);
 });

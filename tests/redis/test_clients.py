@@ -75,11 +75,53 @@ def test_redis_py_pipeline_larger_than_socket_buffers(client: redis.Redis, prefi
     assert list(client.scan_iter(f"{prefix}*")) == [key.encode() for key in keys]
 
 
-def test_redis_py_transaction_is_refused_whole(client: redis.Redis, prefix: str) -> None:
-    key = f"{prefix}key"
-    with pytest.raises(redis.ResponseError, match="MULTI is not supported"):
-        client.pipeline().set(key, 1).incr(key).execute()
-    assert client.get(key) is None
+def test_redis_py_default_pipeline_is_one_transaction(client: redis.Redis, prefix: str) -> None:
+    first, second = f"{prefix}first", f"{prefix}second"
+    pipeline = client.pipeline().set(first, 1).incr(first).expire(first, 100).ttl(first)
+    assert pipeline.mget(first, second).execute() == [True, 2, True, 100, [b"2", None]]
+    for _ in range(2):
+        pipeline.execute_command("ONCE", "booking-1", "INCR", first).incr(second)
+        assert pipeline.execute() == [3, 1]
+    for index in range(129):
+        pipeline.set(first, index)
+    with pytest.raises(redis.ResponseError, match=r"128.*transaction=False"):
+        pipeline.execute()
+    assert client.get(first) == b"3"
+
+
+def test_redis_py_watch_loses_no_update_through_all_nodes(
+    node_ports: list[int], prefix: str
+) -> None:
+    keys = [f"{prefix}first", f"{prefix}second"]
+
+    def increment_keys(pipeline: redis.client.Pipeline) -> None:
+        values = [int(value or 0) + 1 for value in pipeline.mget(keys)]
+        pipeline.multi()
+        pipeline.mset(dict(zip(keys, values, strict=True)))
+
+    def run_transactions(port: int) -> None:
+        with redis.Redis(host="127.0.0.1", port=port) as connection:
+            for _ in range(10):
+                connection.transaction(increment_keys, *keys)
+
+    with ThreadPoolExecutor(len(node_ports)) as executor:
+        list(executor.map(run_transactions, node_ports))
+    assert (
+        run_tool("redis-cli", node_ports[0], "MGET", *keys).split()
+        == [str(10 * len(node_ports))] * 2
+    )
+
+
+def test_redis_py_reads_1000_keys_at_once(client: redis.Redis, prefix: str) -> None:
+    values = {f"{prefix}{index}": str(index).encode() for index in range(1000)}
+    with pytest.raises(redis.ResponseError, match="never split"):
+        client.mset(values)
+    assert client.exists(*values) == 0
+    pipeline = client.pipeline(transaction=False)
+    for key, value in values.items():
+        pipeline.set(key, value)
+    pipeline.execute()
+    assert client.mget(values) == list(values.values())
 
 
 def test_redis_py_resolve_cancels_an_unused_request_id(client: redis.Redis, prefix: str) -> None:

@@ -22,10 +22,15 @@ NON_INTEGERS = [
 ]
 GLOB_TOKENS = [b"*", b"?", b"a", b"b", b"[ab]", b"[^a]", b"[c-a]", b"\\*", b"\\a", b"[\\]]", b"."]
 
+# The servers start a duration at different instants. Only deadlines fall into this range.
+DEADLINE_RANGE = range(9_000, 10**13)
+MAX_DEADLINE_DIFFERENCE = 5_000
+TRANSACTION_COMMANDS = {b"multi", b"exec", b"discard", b"watch", b"unwatch"}
+
 # Covered by `test_scan_returns_same_keys`, or by `test_clients.py` where Redis has no such command
 # or describes itself in the reply.
 COMMANDS_WITH_OTHER_TESTS = {
-    *(b"scan", b"resolve"),
+    *(b"scan", b"resolve", b"commit"),
     *(b"auth", b"command", b"config", b"hello", b"info", b"quit"),
 }
 
@@ -79,8 +84,19 @@ class CommandGenerator:
             b"set": lambda: [key(), value(), *self.choose_set_options()],
             b"setnx": lambda: [key(), value()],
             b"getset": lambda: [key(), value()],
-            b"del": lambda: [key()],
-            b"unlink": lambda: [key()],
+            b"del": self.choose_keys,
+            b"unlink": self.choose_keys,
+            b"mset": self.choose_pairs,
+            b"msetnx": self.choose_pairs,
+            b"setex": lambda: [key(), self.choose_time(b"EX"), value()],
+            b"psetex": lambda: [key(), self.choose_time(b"PX"), value()],
+            b"getex": lambda: [key(), *self.choose_getex_options()],
+            b"getdel": lambda: [key()],
+            b"expire": lambda: self.choose_expire_arguments(b"EX"),
+            b"pexpire": lambda: self.choose_expire_arguments(b"PX"),
+            b"expireat": lambda: self.choose_expire_arguments(b"EXAT"),
+            b"pexpireat": lambda: self.choose_expire_arguments(b"PXAT"),
+            b"persist": lambda: [key()],
             b"delifeq": lambda: [key(), value()],
             b"delex": lambda: [key(), *self.random.choice([[], [b"IFEQ", value()], [b"ifeq"]])],
             b"incr": lambda: [key()],
@@ -90,9 +106,9 @@ class CommandGenerator:
             b"increx": lambda: [key(), *self.choose_increx_options()],
         }
         self.others: dict[bytes, Callable[[], Command]] = {
-            **dict.fromkeys(
-                [b"get", b"exists", b"strlen", b"type", b"ttl", b"pttl"], lambda: [key()]
-            ),
+            **dict.fromkeys([b"get", b"strlen", b"type"], lambda: [key()]),
+            **dict.fromkeys([b"ttl", b"pttl", b"expiretime", b"pexpiretime"], lambda: [key()]),
+            **dict.fromkeys([b"mget", b"exists"], self.choose_keys),
             b"ping": lambda: [value() for _ in range(self.random.randrange(3))],
             b"echo": lambda: [value()],
             b"select": lambda: [self.random.choice([b"0", b"99", b"x"])],
@@ -105,6 +121,40 @@ class CommandGenerator:
     def choose_key(self) -> bytes:
         """Return one of the keys."""
         return self.random.choice(self.keys)
+
+    def choose_keys(self) -> Command:
+        """Return one to three keys, which may repeat."""
+        return self.random.choices(self.keys, k=self.random.randint(1, 3))
+
+    def choose_pairs(self) -> Command:
+        """Return keys and values, and sometimes a key without a value."""
+        pairs = [part for key in self.choose_keys() for part in (key, self.choose_value())]
+        return [*pairs, self.choose_key()] if self.random.random() < 0.05 else pairs
+
+    def choose_time(self, unit: bytes, invalid_fraction: float = 0.2) -> bytes:
+        """Return a time for the option `unit` that is far in the future, past or invalid."""
+        if self.random.random() < invalid_fraction:
+            past_times = [b"1"] if unit.endswith(b"AT") else []
+            return self.random.choice([b"0", b"-1", b"x", b"%d" % -(2**63), *past_times])
+        time_s = self.random.randrange(1, 10**5) * 10**4 + (4 * 10**9 if b"AT" in unit else 0)
+        return b"%d" % (time_s * 1000 if unit.startswith(b"P") else time_s)
+
+    def choose_time_option(self, invalid_fraction: float = 0.2) -> Command:
+        """Return EX, PX, EXAT or PXAT, and its time."""
+        unit = self.random.choice([b"EX", b"PX", b"EXAT", b"PXAT"])
+        return [unit, self.choose_time(unit, invalid_fraction)]
+
+    def choose_getex_options(self) -> Command:
+        """Return options of GETEX. Redis does not check their time if the key is missing."""
+        options = [self.choose_time_option(0), self.choose_time_option(0), [b"PERSIST"], [b"NX"]]
+        chosen = self.random.choices(options, k=self.random.choice([0, 1, 1, 1, 2]))
+        return [part for option in chosen for part in option]
+
+    def choose_expire_arguments(self, unit: bytes) -> Command:
+        """Return the arguments of EXPIRE or a relative, also with conflicting options."""
+        names = [b"NX", b"xx", b"GT", b"LT", b"XX", b"OTHER"]
+        options = self.random.choices(names, k=self.random.randrange(3))
+        return [self.choose_key(), self.choose_time(unit), *options]
 
     def choose_integer(self) -> bytes:
         """Return an integer argument, which is sometimes malformed."""
@@ -120,6 +170,7 @@ class CommandGenerator:
     def choose_set_options(self) -> Command:
         """Return options of SET in any order, also conflicting and unknown ones."""
         options = [[b"NX"], [b"xx"], [b"GET"], [b"get"], [b"IFEQ", self.choose_value()], [b"OTHER"]]
+        options += [self.choose_time_option(), self.choose_time_option(), [b"KEEPTTL"]]
         chosen = self.random.choices(options, k=self.random.randrange(4))
         # Redis 8.8 ignores IFEQ when NX or XX follows it. epochkv refuses both orders.
         chosen.sort(key=lambda option: option[0] == b"IFEQ")
@@ -143,6 +194,51 @@ class CommandGenerator:
         if name in self.writes and self.random.random() < 0.3:
             return [b"ONCE", self.random.randbytes(12), *command]
         return command
+
+    def generate_transaction(self) -> list[Command]:
+        """Return MULTI and its commands, sometimes after WATCH and commands that can abort it."""
+        commands: list[Command] = []
+        for _ in range(self.random.choice([0, 0, 1, 2])):
+            commands += [[b"WATCH", *self.choose_keys()], self.generate_command()]
+        if self.random.random() < 0.1:
+            commands.append(self.random.choice([[b"UNWATCH"], [b"EXEC"], [b"DISCARD"], [b"WATCH"]]))
+        commands.append([b"MULTI"])
+        count = self.random.choice([0, 1, 3, 10])
+        for _ in range(count):
+            command = self.generate_command()
+            command = command[2:] if command[0] == b"ONCE" else command
+            name = command[0].lower()
+            # epochkv refuses these inside MULTI.
+            if name in (b"select", b"client") or (name == b"msetnx" and count > 1):
+                command = self.random.choice([[b"UNWATCH"], [b"MULTI"], [b"WATCH", b"key"]])
+            commands.append(command)
+        ends = [[b"EXEC"], [b"ONCE", self.random.randbytes(12), b"EXEC"], [b"DISCARD"]]
+        return commands + self.random.choices([*ends, [b"EXEC", b"1"]], [10, 5, 1, 1])
+
+    def generate_pipeline(self) -> list[Command]:
+        """Return 1 to 100 commands or transactions, and then reads of every key."""
+        commands: list[Command] = []
+        for _ in range(self.random.choice([1, 5, 100])):
+            is_transaction = self.random.random() < 0.1
+            commands += self.generate_transaction() if is_transaction else [self.generate_command()]
+        return commands + [[name, key] for key in self.keys for name in (b"GET", b"PEXPIRETIME")]
+
+
+def is_same_reply(actual: bytes, expected: bytes) -> bool:
+    """Return whether two replies have the same bytes, apart from small differences of deadlines."""
+
+    def is_same_line(actual_line: bytes, expected_line: bytes) -> bool:
+        if (
+            actual_line[:1] == expected_line[:1] == b":"
+            and int(expected_line[1:]) in DEADLINE_RANGE
+        ):
+            return abs(int(actual_line[1:]) - int(expected_line[1:])) <= MAX_DEADLINE_DIFFERENCE
+        return actual_line == expected_line
+
+    actual_lines, expected_lines = actual.split(b"\r\n"), expected.split(b"\r\n")
+    return len(actual_lines) == len(expected_lines) and all(
+        map(is_same_line, actual_lines, expected_lines)
+    )
 
 
 def translate_for_redis(command: Command) -> Command:
@@ -185,13 +281,27 @@ def test_replies_are_equal(
     for connection in (subject, reference):
         connection.execute_pipeline([[b"HELLO", protocol]])
     for _ in range(100):
-        count = generator.random.choice([1, 5, 100])
-        commands = [generator.generate_command() for _ in range(count)]
-        commands += [[b"GET", key] for key in generator.keys]
+        commands = generator.generate_pipeline()
         expected = reference.execute_pipeline([translate_for_redis(item) for item in commands])
         actual = subject.execute_pipeline(commands)
-        for command, actual_reply, expected_reply in zip(commands, actual, expected, strict=True):
-            assert actual_reply == expected_reply, command
+        for index, replies in enumerate(zip(actual, expected, strict=True)):
+            assert is_same_reply(*replies), (replies, commands[max(index - 15, 0) : index + 1])
+
+
+def test_deadlines_are_rounded_as_in_redis(
+    subject: Connection, reference: Connection, prefix: str
+) -> None:
+    """The random commands tolerate a difference of deadlines, which these do not have."""
+    key = prefix.encode()
+    commands = [[b"SET", key, b"1", b"EX", b"100"], [b"TTL", key]]
+    for time_ms in (4102444800000, 4102444800499, 4102444800500):
+        commands += [
+            [b"PEXPIREAT", key, b"%d" % time_ms],
+            [b"EXPIRETIME", key],
+            [b"PEXPIRETIME", key],
+        ]
+        commands += [[b"PEXPIREAT", key, b"%d" % time_ms, option] for option in (b"GT", b"LT")]
+    assert subject.execute_pipeline(commands) == reference.execute_pipeline(commands)
 
 
 def test_scan_returns_same_keys(subject: Connection, reference: Connection, prefix: str) -> None:
@@ -215,4 +325,5 @@ def test_every_supported_command_is_covered(subject: Connection) -> None:
     """A command that the server gains must also be added to the generator."""
     supported = set(subject.execute_pipeline([[b"COMMAND", b"LIST"]])[0].split(b"\r\n")[2::2])
     generator = CommandGenerator(0, "")
-    assert supported == {b"once", *generator.writes, *generator.others} | COMMANDS_WITH_OTHER_TESTS
+    generated = {b"once", *generator.writes, *generator.others, *TRANSACTION_COMMANDS}
+    assert supported == generated | COMMANDS_WITH_OTHER_TESTS

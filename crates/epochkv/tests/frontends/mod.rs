@@ -3,6 +3,8 @@
 mod http;
 mod node;
 mod resp;
+mod resp_expiry;
 mod resp_limits;
 mod resp_resend;
 mod resp_shutdown;
+mod resp_transactions;
