@@ -131,8 +131,10 @@ fn run_schedule(seed: u64, supports_batches: bool, transaction_fraction: f64) ->
                     .choose_multiple(&mut random, key_count)
                     .map(|&key| Bytes::from(key))
                     .collect();
-                let (value, is_write) =
-                    (Bytes::from(commands.len().to_string()), random.random_bool(0.7));
+                let (value, is_write) = (
+                    Bytes::from(commands.len().to_string()),
+                    random.random_bool(0.7 - transaction_fraction / 2.0),
+                );
                 let request_id = random.random_bool(0.5).then(|| value.clone());
                 let command = match is_write {
                     true => KeysCommand::Set.parse(
@@ -169,6 +171,10 @@ fn run_schedule(seed: u64, supports_batches: bool, transaction_fraction: f64) ->
                 pipeline.expire_commands(now);
             }
             _ => {}
+        }
+        // Several events can precede the next requests, as after one read from the socket.
+        if transaction_fraction > 0.0 && random.random_bool(0.7) {
+            continue;
         }
         let options = RequestOptions { unix_ms: 1_000, supports_batches };
         unanswered_requests.extend(pipeline.take_requests(options, now));
@@ -216,7 +222,9 @@ fn run_schedule(seed: u64, supports_batches: bool, transaction_fraction: f64) ->
 
 #[test]
 fn commands_on_a_key_take_effect_in_the_order_sent_or_never() {
-    for (supports_batches, transaction_fraction) in [(true, 0.0), (false, 0.0), (true, 0.3)] {
+    for (supports_batches, transaction_fraction) in
+        [(true, 0.0), (false, 0.0), (true, 0.3), (true, 0.8)]
+    {
         let late_count: usize =
             (0..500).map(|seed| run_schedule(seed, supports_batches, transaction_fraction)).sum();
         assert!(late_count > 100, "late_count {late_count}");

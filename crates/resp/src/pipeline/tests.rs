@@ -458,3 +458,17 @@ fn reads_that_are_invalid_together_are_submitted_apart() {
     assert_eq!(answer_shared_reads(&mut pipeline).0, "ab");
     assert_eq!(answer_shared_reads(&mut pipeline).0, "acad");
 }
+
+#[test]
+fn read_behind_an_unknown_write_shares_no_request_before_its_resolution() {
+    let mut pipeline = create_pipeline("set:c");
+    take_tags(&mut pipeline);
+    deliver_response(&mut pipeline, 0, Response::Unknown);
+    push_commands(&mut pipeline, "mget:a,b mget:a,c");
+    let [(1, Request::Transaction(read)), (_, Request::Write(resolution))] =
+        &take_requests(&mut pipeline)[..]
+    else {
+        panic!("the requests must be the first read and a resolution");
+    };
+    assert_eq!((read.operations.len(), &resolution.operation), (2, &Operation::Resolve));
+}
