@@ -62,9 +62,9 @@ pub use store::{
     TransactionProgress, compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
 };
 pub use transaction::{
-    Attempt, AttemptOutcome, MAX_PART_RESULT_BYTES, MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT, MAX_TRANSACTION_RESULT_BYTES,
-    OperationResult, Part, PartAnswer, PartOperation, Settle, Transaction, TransactionOperation,
-    TransactionResult, TransactionStatus,
+    Attempt, AttemptOutcome, MAX_PART_RESULT_BYTES, MAX_READ_OPERATION_COUNT,
+    MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT,
+    MAX_TRANSACTION_RESULT_BYTES, OperationResult, Part, PartAnswer, PartOperation, Settle,
+    Transaction, TransactionOperation, TransactionResult, TransactionStatus,
 };
 pub use validation::{InvalidCommand, validate_key, validate_lifetime};

@@ -3,9 +3,9 @@
 use crate::request_id::find_embedded_time;
 use crate::{
     Command, Condition, MAX_BATCH_BYTES, MAX_BATCH_STEP_COUNT, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT,
-    MAX_KEY_SIZE, MAX_PART_RESULT_BYTES, MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT, MAX_VALUE_SIZE, Operation,
-    ReadResult, RestoredRecord,
+    MAX_KEY_SIZE, MAX_PART_RESULT_BYTES, MAX_READ_OPERATION_COUNT, MAX_REQUEST_ID_SIZE,
+    MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT,
+    MAX_VALUE_SIZE, Operation, ReadResult, RestoredRecord,
 };
 
 /// How far the time in a request ID may be ahead of the node's clock.
@@ -67,6 +67,9 @@ pub enum InvalidCommand {
     /// A transaction is empty or has too many operations.
     #[error("operation_count {0} is outside 1 to {MAX_TRANSACTION_OPERATION_COUNT}")]
     TransactionOperationCount(usize),
+    /// A read-only transaction has too many operations.
+    #[error("read_operation_count {0} exceeds max_read_operation_count {MAX_READ_OPERATION_COUNT}")]
+    ReadOperationCount(usize),
     /// The distinct keys of a transaction are too large.
     #[error("total_key_size {0} exceeds max_transaction_key_size {MAX_TRANSACTION_KEY_BYTES}")]
     TransactionKeySize(usize),

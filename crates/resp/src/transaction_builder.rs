@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_kv::MAX_TRANSACTION_BYTES;
+use epochkv_kv::{
+    MAX_READ_OPERATION_COUNT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATION_COUNT,
+};
 
 use super::arguments::CommandError;
-use super::decoder::MAX_ARGUMENT_COUNT;
 use super::several_keys::{CommandFormat, KeysCommand, TransactionCommand};
 use super::transaction_task::{TransactionKind, TransactionTask, WatchedVersion};
 
 /// The most operations, and commands without one, that a connection queues. The limits of the transaction are checked at its end.
-const MAX_QUEUED_COUNT: usize = MAX_ARGUMENT_COUNT;
+const MAX_QUEUED_COUNT: usize = MAX_READ_OPERATION_COUNT;
 /// The most memory of the queued commands, which is more than any valid transaction needs.
 const MAX_QUEUED_SIZE: usize = MAX_TRANSACTION_BYTES + MAX_QUEUED_COUNT * 256;
 
@@ -118,7 +119,8 @@ impl TransactionBuilder {
         if queued.count > MAX_QUEUED_COUNT || queued.size > MAX_QUEUED_SIZE {
             let QueuedCommands { count, size, .. } = queued;
             return Err(CommandError::TransactionLimit(format!(
-                "the transaction has reached {count} operations and {size} bytes"
+                "the transaction has reached {count} operations and {size} bytes, and one that writes has at most \
+                 {MAX_TRANSACTION_OPERATION_COUNT} operations and {MAX_TRANSACTION_BYTES} bytes"
             )));
         }
         Ok(())

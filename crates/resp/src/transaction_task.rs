@@ -97,11 +97,12 @@ impl TransactionTask {
 
     /// Checks the limits of a transaction, so that a task above them does not wait for its keys.
     pub fn validate_arguments(&self) -> Result<(), CommandError> {
-        self.create_transaction(0).validate_arguments().map_err(|error| match error {
+        self.create_transaction(0).validate_for_node().map_err(|error| match error {
             InvalidCommand::TransactionOperation { cause, .. } => {
                 CommandError::Invalid(cause.to_string())
             }
             InvalidCommand::TransactionOperationCount(_)
+            | InvalidCommand::ReadOperationCount(_)
             | InvalidCommand::TransactionKeySize(_)
             | InvalidCommand::TransactionSize(_) => {
                 CommandError::TransactionLimit(error.to_string())

@@ -22,6 +22,8 @@ pub(crate) use results::PartResultWriter;
 
 /// The most operations in a [`Transaction`].
 pub const MAX_TRANSACTION_OPERATION_COUNT: usize = 128;
+/// The most operations in a read-only [`Transaction`] that a node executes; see [`Transaction::validate_for_node`].
+pub const MAX_READ_OPERATION_COUNT: usize = 1024;
 /// The largest total size of the distinct keys of a [`Transaction`]. Each part names them all.
 pub const MAX_TRANSACTION_KEY_BYTES: usize = 16 << 10;
 /// The largest [`Transaction::get_size`].
@@ -73,16 +75,37 @@ impl Transaction {
         if !(1..=MAX_TRANSACTION_OPERATION_COUNT).contains(&self.operations.len()) {
             return Err(InvalidCommand::TransactionOperationCount(self.operations.len()));
         }
-        for (index, item) in self.operations.iter().enumerate() {
-            validate_operation(index, &item.key, &item.operation)?;
+        self.validate_operations()?;
+        let key_size = self.list_keys().iter().map(|key| key.len()).sum();
+        if key_size > MAX_TRANSACTION_KEY_BYTES {
+            return Err(InvalidCommand::TransactionKeySize(key_size));
         }
-        match (self.list_keys().iter().map(|key| key.len()).sum(), self.get_size()) {
-            (size, _) if size > MAX_TRANSACTION_KEY_BYTES => {
-                Err(InvalidCommand::TransactionKeySize(size))
+        self.validate_size()?;
+        if self.is_read_only() { Ok(()) } else { validate_request_id_size(&self.request_id) }
+    }
+
+    /// Like [`Self::validate_arguments`], with higher limits for a read-only transaction, whose parts name no other key and exchange
+    /// no votes. Only the Redis protocol offers them.
+    pub fn validate_for_node(&self) -> Result<(), InvalidCommand> {
+        match self.operations.len() {
+            count if count == 0 || !self.is_read_only() => self.validate_arguments(),
+            ..=MAX_READ_OPERATION_COUNT => {
+                self.validate_operations()?;
+                self.validate_size()
             }
-            (_, size) if size > MAX_TRANSACTION_BYTES => Err(InvalidCommand::TransactionSize(size)),
-            _ if self.is_read_only() => Ok(()),
-            _ => validate_request_id_size(&self.request_id),
+            count => Err(InvalidCommand::ReadOperationCount(count)),
+        }
+    }
+
+    fn validate_operations(&self) -> Result<(), InvalidCommand> {
+        (self.operations.iter().enumerate())
+            .try_for_each(|(index, item)| validate_operation(index, &item.key, &item.operation))
+    }
+
+    fn validate_size(&self) -> Result<(), InvalidCommand> {
+        match self.get_size() {
+            ..=MAX_TRANSACTION_BYTES => Ok(()),
+            size => Err(InvalidCommand::TransactionSize(size)),
         }
     }
 

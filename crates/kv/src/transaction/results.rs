@@ -5,7 +5,7 @@
 //! - `status` is `Applied`, or `ConditionFailed` for an aborted transaction;
 //! - `counter` is the count of the part's operations, and `previous_value` is the encoding of their results.
 //!
-//! No other result has both of these fields. A value that repeats the last returned one is encoded once.
+//! No other result has both of these fields. A value that repeats the last long one is encoded once.
 
 use bytes::Bytes;
 
@@ -17,6 +17,12 @@ const MAX_RESULT_OVERHEAD_BYTES: usize = 64;
 pub const MAX_PART_RESULT_BYTES: usize = MAX_VALUE_SIZE
     + MAX_TRANSACTION_BYTES
     + MAX_TRANSACTION_OPERATION_COUNT * MAX_RESULT_OVERHEAD_BYTES;
+
+/// Returns whether `value` exceeds its share of [`MAX_RESULT_OVERHEAD_BYTES`]. No encoded lifetime does, so reading one between
+/// two gets does not repeat their value.
+fn is_long_value(value: &Bytes) -> bool {
+    value.len() > MAX_RESULT_OVERHEAD_BYTES / 2
+}
 
 #[derive(Default)]
 pub(crate) struct PartResultWriter {
@@ -35,7 +41,7 @@ impl PartResultWriter {
         self.encoded =
             postcard::to_extend(&(&result, is_repeated), std::mem::take(&mut self.encoded))
                 .expect("encoding to a Vec cannot fail");
-        self.last_value = result.previous_value.or(self.last_value.take());
+        self.last_value = result.previous_value.filter(is_long_value).or(self.last_value.take());
         self.result_count += 1;
     }
 
@@ -67,9 +73,42 @@ impl WriteResult {
             if is_repeated {
                 result.previous_value = last_value.clone();
             }
-            (encoded, last_value) = (rest, result.previous_value.clone().or(last_value));
+            (encoded, last_value) =
+                (rest, result.previous_value.clone().filter(is_long_value).or(last_value));
             results.push(result);
         }
         Some(results)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Deadline, Lifetime, WriteStatus};
+
+    #[test]
+    fn lifetimes_between_gets_do_not_repeat_their_value() {
+        let lifetime = Lifetime::Hold(Deadline { unix_ms: u64::MAX, ttl_ms: u64::MAX });
+        let values =
+            [vec![b'v'; MAX_VALUE_SIZE], postcard::to_extend(&lifetime, Vec::new()).unwrap()]
+                .map(Bytes::from);
+        let summary = WriteResult {
+            status: WriteStatus::Applied,
+            version: u64::MAX,
+            was_present: true,
+            counter: None,
+            previous_value: None,
+        };
+        let results: Vec<_> = (values.into_iter().cycle().take(MAX_TRANSACTION_OPERATION_COUNT))
+            .map(|value| WriteResult { previous_value: Some(value), ..summary.clone() })
+            .collect();
+        let mut writer = PartResultWriter::default();
+        results.iter().for_each(|result| writer.push_result(result.clone()));
+        let result = writer.finish_result(summary);
+        assert!(
+            result.previous_value.as_ref().unwrap().len()
+                <= MAX_PART_RESULT_BYTES - MAX_TRANSACTION_BYTES
+        );
+        assert!(result.decode_operation_results() == Some(results));
     }
 }

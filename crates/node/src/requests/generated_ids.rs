@@ -39,7 +39,7 @@ impl PendingRequest {
     fn has_invalid_time(&self, context: &NodeContext) -> bool {
         let validity = match &self.request {
             Request::Write(command) => command.validate_arguments(),
-            Request::Transaction(transaction) => transaction.validate_arguments(),
+            Request::Transaction(transaction) => transaction.validate_for_node(),
             _ => return false,
         };
         validity.is_ok()

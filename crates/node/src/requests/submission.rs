@@ -30,7 +30,7 @@ impl RequestRouter {
         let validity = match request {
             Request::Write(command) => command.validate_arguments(),
             Request::Batch(batch) => batch.validate_arguments(),
-            Request::Transaction(transaction) => transaction.validate_arguments(),
+            Request::Transaction(transaction) => transaction.validate_for_node(),
             Request::Hold(_) => {
                 return Err(Refusal::Invalid("a request on a hold cannot be forwarded".into()));
             }

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT, Transaction, TransactionResult,
+    MAX_READ_OPERATION_COUNT, MAX_TRANSACTION_BYTES, Transaction, TransactionResult,
     TransactionStatus,
 };
 use epochkv_node::{Refusal, Request, Response};
@@ -93,8 +93,8 @@ impl Pipeline {
                 continue;
             };
             size += operations.iter().map(|item| item.key.len()).sum::<usize>();
-            if transaction.operations.len() + operations.len() > MAX_TRANSACTION_OPERATION_COUNT
-                || size > MAX_TRANSACTION_KEY_BYTES
+            if transaction.operations.len() + operations.len() > MAX_READ_OPERATION_COUNT
+                || size > MAX_TRANSACTION_BYTES
             {
                 break;
             }
