@@ -199,12 +199,12 @@ async fn reads_of_several_ranges_see_whole_transfers() {
     let connect = |index: usize| RespClient::connect(nodes[index].resp.parse().unwrap());
     connect(0).assert_replies(&[("MSET a 100 m 100 z 100", "+OK")]);
     std::thread::scope(|scope| {
-        for node_index in 0..3 {
+        for (node_index, source_key) in KEYS.into_iter().enumerate() {
             let (mut writer, mut reader) = (connect(node_index), connect(node_index));
             scope.spawn(move || {
                 let amount = node_index + 1;
                 let commands = [
-                    format!("DECRBY {} {amount}", KEYS[node_index]),
+                    format!("DECRBY {source_key} {amount}"),
                     format!("INCRBY {} {amount}", KEYS[amount % 3]),
                 ];
                 for index in 0..30 {
