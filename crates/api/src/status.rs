@@ -52,7 +52,7 @@ pub struct NodeStatus {
     /// The count of those whose disk is unverified after a reboot, although a majority of the members answers.
     #[serde(default)]
     pub unverified_replica_count: u32,
-    /// The replicas with keys that refuse new permanent request IDs from cluster version 5 on, until they are reopened.
+    /// The replicas with keys that refuse new permanent request IDs until they are reopened.
     #[serde(default)]
     pub fenced_replica_count: u32,
     /// The count of keys that refuse requests, because a transaction waits for another range.

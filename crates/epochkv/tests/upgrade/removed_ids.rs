@@ -54,6 +54,9 @@ async fn removed_ids_stay_expired_before_the_last_node_is_upgraded() {
     cluster.local.start_nodes(&cluster.nodes[..2]).await.unwrap();
     wait_until("the upgraded nodes serve", async || cluster.run_line("get a").0 == 0).await;
     check_removed_ids(&cluster, &cluster).await;
+    // No reopening is possible yet, so the refusal is one that clients retry.
+    let (_, output) = cluster.run_line("add a 1 --request-id next-booking --timeout 1s");
+    assert!(output.to_string().contains("the request ID cannot be checked yet"), "{output}");
 }
 
 /// Upgrades under clocks that are `lead_s` ahead, and so far from the expiry time. Then lets them settle at `final_lead_s`.

@@ -165,9 +165,8 @@ fn describe_unverified_disk(status: &NodeStatus) -> Option<String> {
 
 fn describe_fenced_keys(status: &NodeStatus) -> Option<String> {
     let ranges = format_count(status.fenced_replica_count, "range");
-    (status.fenced_replica_count > 0).then(|| {
-        format!("has keys in {ranges} that refuse new permanent request IDs at cluster version 5")
-    })
+    (status.fenced_replica_count > 0)
+        .then(|| format!("has keys in {ranges} that refuse new permanent request IDs"))
 }
 
 fn describe_full_disk(status: &NodeStatus) -> Option<String> {

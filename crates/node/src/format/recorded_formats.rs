@@ -142,7 +142,11 @@ fn commands_keep_their_encoding_results_and_state() {
         let [payload, command, expected] = [0, 1, 2].map(|index| decode_hex(fields[index]));
         let command: Command = decode_exact(&command).unwrap();
         // Only the payload's prefix has changed: a tag, and now also a time.
-        assert_eq!(encode_write(&command, 0)[5..], payload[1..], "{command:?}");
+        assert_eq!(
+            encode_write(&command, 258),
+            [&[4, 2, 1, 0, 0], &payload[1..]].concat(),
+            "{command:?}"
+        );
         let Outcome::Write(result) = apply_payload(&mut state, &payload) else {
             panic!("{command:?} is not executed as a write");
         };
@@ -165,6 +169,8 @@ fn horizons_and_configuration_entries_keep_their_encoding() {
     let mut state = create_state(Contents::Keys(Store::new(0)));
     apply_payload(&mut state, &load_bytes("horizon")[0]);
     assert_eq!(state.horizon_s, HORIZON_S);
+    // The form that releases have written since version 2: tag 3, the horizon as a varint, and no change.
+    assert_eq!(crate::state_machine::encode_horizon(300, None)[..], [3, 0xac, 0x02, 0]);
     let entry = encode_configuration_entry(&[&ConfigCommand::Verify], 1_000);
     assert_eq!([entry], load_bytes("entry")[..]);
 }

@@ -213,13 +213,18 @@ impl RequestRouter {
                 "restored version {version} is below version_floor {floor}"
             )));
         }
-        // Below version 5 no operator could reopen the key, and only an earlier release can have fenced it. That release
-        // has accepted such writes ever since, and its remaining nodes still do.
         if range.data.has_fenced_keys
-            && context.get_cluster_version() >= crate::ClusterVersion::V5
-            && range.data.durable.state.find_store().is_some_and(|store| store.is_fenced(command))
+            && let Some(store) = range.data.durable.state.find_store()
+            && store.is_fenced(command)
         {
-            return Err(Refusal::Invalid(FENCED_KEY_MESSAGE.into()));
+            // Below version 5 no operator can reopen the key. The libraries repeat this refusal until one has, or at a
+            // node of the release that has caused the fence and has accepted such writes ever since.
+            let is_transient = context.get_cluster_version() < crate::ClusterVersion::V5
+                && store.find_result(command, 0).is_none();
+            return Err(match is_transient {
+                true => Refusal::Unavailable,
+                false => Refusal::Invalid(FENCED_KEY_MESSAGE.into()),
+            });
         }
         match command.operation {
             // It is how an operator empties a full cluster.

@@ -1,7 +1,7 @@
 //! Removals of request IDs that arrive twice, late or under wrong clocks. A booking that loses its record executes twice.
 
 use epochkv_consensus::{KeyInterval, NodeId};
-use epochkv_kv::{Command, IdExemptions, IdSelection, Operation, RemovalStep, RemovedIdSet};
+use epochkv_kv::{Command, IdExemptions, IdSelection, Operation, RemovalStep};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
@@ -265,20 +265,4 @@ fn retry_during_the_cutover_that_makes_a_removal_does_not_execute_again_also_on_
     ];
     let counters = assert_passes(create_idle_scenario(LEADER, &script));
     assert_ne!(counters.get_count("sim_response_refused"), 0, "no retry has met the fence");
-}
-
-/// No operator could reopen the key before the last node is upgraded.
-#[test]
-fn fenced_key_accepts_a_new_permanent_id_below_cluster_version_5() {
-    let increment = Operation::Add { delta: 1, min: None, max: None, if_present: false };
-    let trace = RemovedIdSet::from_open_interval(KeyInterval::from_prefix(KEY.as_bytes()));
-    let script = [
-        send_step(3_000, RemovalStep::AdoptRemovedIds(trace)),
-        send_once(6_000, 2, "booking-1", increment),
-    ];
-    let count_refusals = |is_upgrade| {
-        let scenario = Scenario { is_upgrade, ..create_idle_scenario(LEADER, &script) };
-        assert_passes(scenario).get_count("sim_response_refused")
-    };
-    assert_eq!([true, false].map(count_refusals), [0, 1]);
 }
