@@ -52,7 +52,7 @@ The new executable was built without LTO, is 49 MB against 27 MB, and has this r
 | None | 1,000 keys, under `ONCE` | 6.3, 6.2, 6.5 | **8.9, 8.8, 8.8** |
 | None | 200,000 keys, under `ONCE` | 827, 808, 870; up to 0.9% errors | **1,407, 1,390, 1,496**; up to 0.6% errors |
 
-**The target that the many-key path is no slower is missed.** Neither cause below has been tested.
+**The target that the many-key path is no slower is missed.** `redis-transactions.md` has later measurements, and what became of both causes below.
 
 - Under `ONCE`, each write is a batch with a guard. `prefetch_accesses` loads only the first step's record, which is the guard's, and a batch allocates for its steps and results.
 - The errors were not recorded, and are probably refusals for overload. In 0.3.0 a waiting error counted towards `max_requests_per_connection`. Now it frees its slot, so the connection admits more commands into the overload.

@@ -40,7 +40,26 @@ One connection to five local nodes on four cores of a very busy machine. Both ex
 Every error was "too many requests are in flight". The two series of plain writes disagree: the first shows no loss, and the later one, with more of this round's changes, 3 to 44%. Profiles of those
 executables have 16,037 and 16,664 samples in user code, and the largest differences are in the store's pages. The machine has no instruction counter.
 
+The new commands, with five regions, in one run of three pipelines each. One `SET` takes 115 ms.
+
+| Input | ms |
+|---|---|
+| `MGET` of 2, 128 and 1,000 keys | 117, 118, 164 |
+| `MSET` of 2, 12 and 128 keys | 117, 117, 126 |
+| `EXEC` of 1, 2 and 128 `SET`s | 115, 117, 128 |
+| 1 `SET ... EX`; 600 on one key; 1,000 `TTL`s | 115, 307, 120 |
+| 100,000 `SET ... EX`, in three runs; plain `SET`s in the last two | 3,574 with 16 errors, 1,400, 1,123; 1,033, 999 |
+| 1,000 `MGET`s with a common key | 485. Unshared, they would need 1,000 round trips. |
+| 1,000 `MSET`s of 2 distinct keys | 166 |
+| 20,000 of them, in six runs | 992 to 2,450; two runs had 6% and 20% refusals for overload |
+| 10 `MSET`s, or 10 `COMMIT`s, with a common key | **1,180, 1,172** |
+
+The last row is the largest gap that remains. The origin could give one connection's transactions rising stamps and a single attempt each, so that they keep their order while in flight together.
+Every void attempt would then be an error for the client. That is untried.
+
 ## What failed
+
+A timer that resumed deferred commands with nothing in flight did not end the errors of the 20,000 `MSET`s: one of three runs had 5% timeouts, against none without it. It was reverted.
 
 **`ONCE` on many keys is still 40 to 110% slower than in 0.3.0.** The cost is the guard: every replica decodes a batch, and looks up a second ID. No single function dominates its profile.
 One guard ID for all keys of a submission, a prefetch of the second step's record, and steps without an allocation together gave 695, 693, 775 and 1,016 ms, against 842, 707, 800 and 711. That was reverted.
