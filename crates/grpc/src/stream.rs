@@ -392,6 +392,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn operations_of_transactions_are_charged_until_their_answer() {
+        let mut session = create_session(MemoryBudget::new(8 << 20).create_account());
+        let add = proto::AddRequest { key: "key".into(), ..Default::default() };
+        let kind = Some(proto::transaction_operation::Kind::Add(add));
+        let operations = vec![proto::TransactionOperation { kind, is_optional: false }; 128];
+        let fields = proto::TransactionFields { operations, ..Default::default() };
+        let operation = Some(proto::request::Operation::Transaction(fields.into()));
+        session.handle_batch(vec![proto::Request { tag: 1, operation }; 400].into()).unwrap();
+        let submitted = session.gate.context.node.take_requests();
+        assert!((1..128).contains(&submitted.len()), "{} fit in 8 MiB", submitted.len());
+        assert_eq!(session.unsent.len(), 400 - submitted.len(), "the others are refused");
+        assert!(session.unanswered_charge.get_size() > submitted.len() * 128 * ELEMENT_OVERHEAD);
+        session.handle_responses(submitted.iter().map(|&(_, tag, _)| (tag, Response::Unknown)));
+        assert_eq!(session.unanswered_charge.get_size(), 0);
+    }
+
+    #[tokio::test]
     async fn refusals_of_concurrent_batches_cause_no_eviction() {
         let budget = MemoryBudget::new(8 << 20);
         let _charge = budget.create_account().create_charge(7 << 20, Awaited::Node);
