@@ -85,12 +85,7 @@ impl TryFrom<proto::TransactionRequest> for kv::Transaction {
             })?;
             operations.push(kv::TransactionOperation { key, operation, is_required: !is_optional });
         }
-        let transaction = Self { request_id, operations, returns_values };
-        // The node checks the limits of the others.
-        if transaction.is_read_only() {
-            transaction.validate_arguments()?;
-        }
-        Ok(transaction)
+        Ok(Self { request_id, operations, returns_values })
     }
 }
 

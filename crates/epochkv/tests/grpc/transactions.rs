@@ -5,7 +5,8 @@ use std::time::Duration;
 use epochkv_client::RefusalReason::Invalid;
 use epochkv_client::proto::{self, transaction_operation::Kind};
 use epochkv_client::{Client, Condition, Error, TransactionStatus, WriteStatus};
-use epochkv_kv::{MAX_VALUE_SIZE, parse_counter};
+use epochkv_consensus::NodeId;
+use epochkv_kv::{MAX_KEY_SIZE, MAX_VALUE_SIZE, parse_counter};
 use futures::future::join_all;
 
 use super::{assert_refused, connect_stub};
@@ -51,6 +52,26 @@ async fn concurrent_bookings_sell_exactly_the_capacity_and_reads_see_whole_ones(
 }
 
 #[tokio::test]
+async fn bookings_apply_once_when_their_node_is_killed() {
+    const WORKER_COUNT: i64 = 30;
+    const BOOKING_COUNT: i64 = 20;
+    let cluster = start_cluster(3).await;
+    let client = connect_client(&cluster, None).await;
+    client.transact().put(LEGS[0], "1000").put(LEGS[1], "1000").await.unwrap();
+    let run_worker = async |worker_index| {
+        for booking_index in 0..BOOKING_COUNT {
+            if (worker_index, booking_index) == (0, BOOKING_COUNT / 4) {
+                cluster.kill_nodes(&[NodeId(1)]).await.unwrap();
+            }
+            let result = client.reserve_all(LEGS.map(|leg| (leg, 1))).await.unwrap();
+            assert_eq!(result.status, TransactionStatus::Applied);
+        }
+    };
+    join_all((0..WORKER_COUNT).map(run_worker)).await;
+    assert_eq!(read_units(&client).await, [1000 - WORKER_COUNT * BOOKING_COUNT; 2]);
+}
+
+#[tokio::test]
 async fn largest_transaction_and_reply_pass_and_larger_ones_are_refused() {
     let cluster = start_cluster(3).await;
     let client = connect_client(&cluster, None).await;
@@ -63,6 +84,8 @@ async fn largest_transaction_and_reply_pass_and_larger_ones_are_refused() {
     assert!(results.iter().map(|result| result.value.as_deref()).eq([Some(&value[..]); 8]));
     assert_refused(client.get_many(keys.repeat(3)).await, Invalid, "exceed");
     assert_refused(client.get_many(["a"; 1_000]).await, Invalid, "1000");
+    let long_keys = (0..5).map(|index| vec![index; MAX_KEY_SIZE]);
+    assert_refused(client.get_many(long_keys).await, Invalid, "16384");
     assert_refused(client.transact().await, Invalid, "operation_count 0");
     // Their operations exceed what one batch may have.
     let reads = join_all((0..600).map(|_| client.get_many(["e"; 128]))).await;
