@@ -104,10 +104,10 @@ fn assert_change_time(report: &RunReport, expected: Option<i64>, times_ms: Range
     let index = reads
         .iter()
         .position(has_changed)
-        .unwrap_or_else(|| panic!("the last read is {:?}", reads.last()));
+        .unwrap_or_else(|| panic!("Liveness at the end: the last read is {:?}", reads.last()));
     assert!(
         times_ms.contains(&reads[index].0),
-        "the change at {} ms is outside {times_ms:?}",
+        "Response at {} ms: the change is outside {times_ms:?}",
         reads[index].0
     );
     assert!(reads[index..].iter().all(has_changed), "{:?}", &reads[index..]);
@@ -208,17 +208,17 @@ fn holds_of_a_rush_return_their_units_once() {
 fn lost_expiry_is_repeated() {
     for protocol in PROTOCOLS {
         let holds = (0..16).flat_map(|index| create_hold(CREATION_MS, index, 3_000));
-        // No range has a majority for longer than the request timeout.
+        // No range has a majority until each member has had its turn, and has failed.
         let partition = [
-            cut_links(7_990, &[1, 2], &[3, 4, 5], 8_000),
-            cut_links(7_990, &[3, 4], &[1, 2, 5], 8_000),
-            cut_links(7_990, &[5], &[1, 2, 3, 4], 8_000),
+            cut_links(7_990, &[1, 2], &[3, 4, 5], 30_000),
+            cut_links(7_990, &[3, 4], &[1, 2, 5], 30_000),
+            cut_links(7_990, &[5], &[1, 2, 3, 4], 30_000),
         ];
         let report = run_script(
             protocol,
-            &[holds.collect(), partition.concat(), poll_key("leg/1", 21_000..21_100)],
+            &[holds.collect(), partition.concat(), poll_key("leg/1", 43_000..43_100)],
         );
-        assert_change_time(&report, Some(CAPACITY), 21_000..22_000);
+        assert_change_time(&report, Some(CAPACITY), 43_000..44_000);
         assert_ne!(report.load_counters.get_count("expiry_failed"), 0);
     }
 }
@@ -297,7 +297,7 @@ fn minority_of_wrong_clocks_changes_no_deadline() {
         let reads = list_reads(&report);
         assert!(
             reads.iter().all(|(time_ms, state)| *time_ms >= 8_000 || *state == reads[0].1),
-            "{reads:?}"
+            "Response at an early time: {reads:?}"
         );
     }
 }
