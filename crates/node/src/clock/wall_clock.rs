@@ -3,7 +3,7 @@
 //! A minority of wrong clocks has no effect. A jump of a majority is followed at once if it goes back, and if it goes
 //! forward only after the clocks have run steadily for the settling time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use epochkv_consensus::{BootId, NodeId};
@@ -25,6 +25,8 @@ const MIN_REFERENCE_DURATION_US: u64 = 2_000_000;
 /// The highest lead of a new ID's time while no time has had a majority. A node accepts an ID that is an hour ahead, and
 /// the record of the ID stays for that much longer.
 const MAX_UNDECIDED_LEAD_MS: i64 = 3_600_000 - MAX_DRIFT_MS;
+/// The count of ticks for which the own clock must be ahead of the readings before it counts as wrong.
+const OWN_LEAD_TICK_COUNT: usize = 50;
 /// The replica count that a node assumes until it knows the cluster's.
 const MAX_REPLICA_COUNT: usize = 5;
 /// A full node waits no longer than this before it follows a jump, which lets it delete expired request records.
@@ -68,6 +70,8 @@ pub(crate) struct WallClock {
     pub announced_offset_ms: Option<i64>,
     /// The value of `announced_offset_ms` before its last forward step, and the monotonic time of that step in microseconds.
     replaced_offset: Option<(i64, u64)>,
+    /// How far the own clock was ahead of [`Self::find_majority_bound_ms`] at the last ticks with enough readings.
+    own_leads_ms: VecDeque<u64>,
     /// This node's own offset at the last tick.
     own_offset_ms: Option<i64>,
     /// The monotonic time of the last step of the own clock, until the readings of a majority from after it have counted.
@@ -134,6 +138,11 @@ impl WallClock {
                 .filter(|(_, peer)| peer.find_wall_offset_ms(now.monotonic_us).is_some())
                 .map(|(_, peer)| peer.get_max_round_trip_us())
                 .fold(0, u64::max);
+            if self.own_leads_ms.len() == OWN_LEAD_TICK_COUNT {
+                self.own_leads_ms.pop_front();
+            }
+            let bound_ms = self.find_majority_bound_ms(now.monotonic_us);
+            self.own_leads_ms.extend(bound_ms.map(|bound_ms| now.wall_ms.saturating_sub(bound_ms)));
         }
     }
 
@@ -405,16 +414,25 @@ impl WallClock {
         )
     }
 
-    /// Returns the times from which a new deadline is computed. No minority of the clocks affects them.
-    pub fn find_time_bounds(&self, now_us: u64) -> Option<TimeBounds> {
+    /// Returns the times from which a new deadline is computed, unless the readings may be far behind `wall_ms`.
+    ///
+    /// The readings lag after a stop of the own monotonic clock, and while delayed frames arrive. So the own clock counts
+    /// too, without the lead that it has had over all recent readings.
+    pub fn find_time_bounds(&self, wall_ms: u64, now_us: u64) -> Option<TimeBounds> {
         let earliest_offset_ms = self.select_trusted_offset_ms(self.last_step?.0)?;
-        let latest_offset_ms = self.find_latest_offset_ms()?;
-        // A reading is dated by its arrival, so its clock looks slow by the link's delay.
-        let latest_ms = (now_us + self.max_reading_delay_us).div_ceil(1000);
-        Some(TimeBounds {
+        let majority_ms = self.find_majority_bound_ms(now_us)?;
+        let own_ms = wall_ms.saturating_sub(*self.own_leads_ms.iter().min()?);
+        (own_ms.saturating_sub(majority_ms) <= MAX_DRIFT_MS as u64).then(|| TimeBounds {
             earliest_ms: (now_us / 1000).saturating_add_signed(earliest_offset_ms),
-            latest_ms: latest_ms.saturating_add_signed(latest_offset_ms),
+            latest_ms: majority_ms.max(own_ms + 1),
         })
+    }
+
+    /// Returns a time that a majority of the clocks has not passed, if their readings are current.
+    fn find_majority_bound_ms(&self, now_us: u64) -> Option<u64> {
+        // A reading is dated by its arrival, so its clock looks slow by the link's delay.
+        let time_ms = (now_us + self.max_reading_delay_us).div_ceil(1000);
+        Some(time_ms.saturating_add_signed(self.find_latest_offset_ms()?))
     }
 
     fn convert_to_trusted_s(&self, agreed_ms: i64, now_us: u64) -> Option<u32> {

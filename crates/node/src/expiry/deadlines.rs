@@ -5,7 +5,7 @@ use epochkv_kv::{Operation, TimeBounds};
 use crate::context::NodeContext;
 use crate::{Refusal, Request};
 
-/// Completes each deadline in `request`. That is refused while too few clocks have reported.
+/// Completes each deadline in `request`. That is refused while the node does not know the cluster's time.
 #[inline]
 pub(crate) fn assign_deadlines(
     request: &mut Request,
@@ -31,7 +31,8 @@ pub(crate) fn assign_deadlines(
 }
 
 fn get_time_bounds(context: &NodeContext) -> Result<TimeBounds, Refusal> {
-    let bounds = context.get_wall_clock().find_time_bounds(context.get_time_us());
+    let bounds =
+        context.get_wall_clock().find_time_bounds(context.get_wall_ms(), context.get_time_us());
     bounds.ok_or(match context.get_metadata().cluster_id {
         Some(_) => Refusal::Unavailable,
         None => Refusal::Uninitialized,

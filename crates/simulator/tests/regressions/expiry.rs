@@ -287,18 +287,36 @@ fn busy_counter_expires() {
 #[test]
 fn minority_of_wrong_clocks_changes_no_deadline() {
     for offset_ms in [-3_600_000, -10_000, 10_000, 3_600_000] {
-        // Node 5 takes the requests.
+        // Node 5 takes the requests, more than 5 s after the step of its clock.
         let offsets = [1, 5]
             .map(|node| create_script(START_MS, Action::SetWallOffset(NodeId(node), offset_ms)));
-        let holds = (0..16).flat_map(|index| create_hold(CREATION_MS, index, 3_000));
-        let script = [offsets.concat(), holds.collect(), poll_key("leg/1", 6_000..10_000)];
+        let holds = (0..16).flat_map(|index| create_hold(8_000, index, 3_000));
+        let script = [offsets.concat(), holds.collect(), poll_key("leg/1", 9_000..13_000)];
         let report = run_script(LEADER, &script);
-        assert_change_time(&report, Some(CAPACITY), 8_000..8_700);
+        assert_change_time(&report, Some(CAPACITY), 11_000..11_700);
         let reads = list_reads(&report);
         assert!(
-            reads.iter().all(|(time_ms, state)| *time_ms >= 8_000 || *state == reads[0].1),
+            reads.iter().all(|(time_ms, state)| *time_ms >= 11_000 || *state == reads[0].1),
             "Response at an early time: {reads:?}"
         );
+    }
+}
+
+#[test]
+fn stopped_monotonic_clock_shortens_no_deadline() {
+    for stop_ms in [2_500, 20_000] {
+        let put_ms = CREATION_MS + stop_ms + 1;
+        let retries = (0..=6_000).step_by(500).flat_map(|delay_ms| {
+            let mut put = send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000));
+            put[0].0 += delay_ms * 1000;
+            put
+        });
+        let script = [
+            inject_fault(CREATION_MS, &[5], NodeFault::Freeze, stop_ms),
+            retries.collect(),
+            poll_key("lock", put_ms + 7_000..put_ms + 18_000),
+        ];
+        assert_change_time(&run_script(LEADER, &script), None, put_ms + 10_000..put_ms + 17_000);
     }
 }
 
