@@ -35,18 +35,19 @@ impl ApplySink for Views {
         let Some(view) = self.0.get_mut(key) else { return };
         match event {
             QueueEvent::Joined { number, entry, .. } => {
-                std::hint::black_box(entry.find_part_header());
+                std::hint::black_box(entry.borrow_part_header());
                 view.push_entry(number, entry, ());
                 evaluate_view(view);
             }
             QueueEvent::OutcomesLogged(outcomes) => {
-                for (attempt, outcome) in outcomes {
-                    let position = view.find_position(attempt).expect("the part is queued");
+                for (position, (attempt, outcome)) in view.get_positions().zip(outcomes) {
+                    let position =
+                        view.find_position(attempt, position).expect("the part is queued");
                     view.set_logged_outcome(position, outcome);
                 }
             }
             QueueEvent::Drained(drained) => {
-                drained.iter().for_each(|drained| _ = view.pop_entry(drained));
+                view.pop_entries(drained, drop);
                 if view.get_positions().is_empty() {
                     self.0.remove(key);
                 }
@@ -124,7 +125,8 @@ fn measure_parts(name: &str, part_index: usize) {
         record_time(0);
         for part in rounds.back().into_iter().flatten() {
             let view = views.0.get_mut(&part.key).expect("the key has a queue");
-            let position = part.attempt.and_then(|attempt| view.find_position(attempt));
+            let position =
+                part.attempt.and_then(|attempt| view.find_position(attempt, view.get_cursor()));
             let knowledge = AttemptKnowledge::Decided(AttemptOutcome::Applied);
             view.set_knowledge(position.expect("the part is queued"), knowledge);
             evaluate_view(view);

@@ -40,9 +40,9 @@ pub use payload::{
     get_encoded_key,
 };
 pub use queue::{
-    AttemptKnowledge, AttemptStatus, DrainedEntry, EntryEvaluation, EntryNumber, KeyQueue,
-    PartHeader, QueueEntry, QueueEvaluator, QueueEvent, QueueView, RetainedOutcome, ViewEntry,
-    ViewPosition, Vote, evaluate_queue,
+    AttemptKnowledge, AttemptOutcomes, AttemptStatus, BorrowedKeys, DrainedEntries,
+    EntryEvaluation, EntryNumber, InlineKey, KeyQueue, PartHeader, QueueEntry, QueueEvaluator,
+    QueueEvent, QueueView, RetainedOutcome, ViewEntry, ViewPosition, Vote, evaluate_queue,
 };
 pub use records::parse_counter;
 pub use removal::{

@@ -19,6 +19,7 @@ use uuid::fmt::Hyphenated;
 use uuid::{Builder, Uuid, Variant};
 
 use crate::codec::{Reader, Scratch, Writer, select_flag};
+use crate::queue::IdBytes;
 
 /// The expiry of an ID that is remembered permanently.
 pub(crate) const NO_EXPIRY: u32 = u32::MAX;
@@ -228,9 +229,9 @@ impl<'a> EncodedId<'a> {
     }
 
     /// Returns the binary form with a UUID in lower case, which is the same for every spelling of the ID.
-    pub fn copy_in_lowercase(self) -> Bytes {
+    pub fn copy_in_lowercase(self) -> IdBytes {
         if !self.has_uppercase_uuid() {
-            return Bytes::copy_from_slice(self.bytes);
+            return IdBytes::from_slice(self.bytes);
         }
         let mut bytes = Vec::new();
         Self::write(&normalize_request_id(&self.format_text()), &mut bytes);

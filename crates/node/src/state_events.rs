@@ -6,8 +6,9 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{RangeId, Release};
-use epochkv_kv::{ApplySink, Attempt, KeyChange, KeyQueue, QueueEvent, RetainedOutcome, ScanPage};
-use smallvec::SmallVec;
+use epochkv_kv::{
+    ApplySink, Attempt, InlineKey, KeyChange, KeyQueue, QueueEvent, RetainedOutcome, ScanPage,
+};
 
 /// A key with a queue or a retained outcome.
 #[derive(Debug)]
@@ -24,7 +25,7 @@ pub(crate) enum ViewInput {
     EpochOpened(Vec<UnsettledKey>),
     /// `request_number` is that of the command, if a request of this node may wait for it.
     Queue {
-        key: SmallVec<[u8; 48]>,
+        key: InlineKey,
         event: QueueEvent,
         request_number: Option<u64>,
     },
@@ -110,7 +111,7 @@ impl ApplySink for CommandSink<'_> {
     fn push_queue_event(&mut self, key: &[u8], event: QueueEvent) {
         self.events.queue_event_count += 1;
         if let Self { range: Some(range), release, request_number, .. } = *self {
-            let input = ViewInput::Queue { key: SmallVec::from_slice(key), event, request_number };
+            let input = ViewInput::Queue { key: InlineKey::from_slice(key), event, request_number };
             self.events.push_view_event(ViewEvent { range, release, input });
         }
     }

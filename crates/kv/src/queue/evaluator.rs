@@ -4,12 +4,11 @@
 //! Beyond it, only bounds of a counter are known, which suffice for most votes. Whatever an evaluation reports is final:
 //! more knowledge only fills in what was `None`.
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::bounds::{CounterBounds, find_early_vote};
-use super::{AttemptKnowledge, IdState, QueueEntry, QueuedId, StoredResult, Vote};
+use super::{AttemptKnowledge, IdBytes, IdState, QueueEntry, QueuedId, StoredResult, Vote};
 use crate::evaluation::{
     ValueBuffer, answer_duplicate, collect_batch_results, describe_state, evaluate_change,
     evaluate_part,
@@ -47,9 +46,9 @@ pub struct EntryEvaluation {
     /// The state after each change of the key.
     pub(crate) changes: SmallVec<[ReadResult; 1]>,
     /// In the order of the request IDs, each with its index in the entry.
-    id_uses: SmallVec<[(Bytes, usize, IdUse); 1]>,
+    id_uses: SmallVec<[(IdBytes, usize, IdUse); 1]>,
     /// Only beyond the cursor.
-    bounds_after: Option<CounterBounds>,
+    pub(super) bounds_after: Option<CounterBounds>,
 }
 
 impl EntryEvaluation {
@@ -69,7 +68,7 @@ impl EntryEvaluation {
         }
     }
 
-    fn find_id_use(&self, id: &Bytes) -> Result<&IdUse, usize> {
+    fn find_id_use(&self, id: &IdBytes) -> Result<&IdUse, usize> {
         self.id_uses
             .binary_search_by_key(&id, |(id, ..)| id)
             .map(|position| &self.id_uses[position].2)
@@ -85,25 +84,34 @@ pub struct QueueEvaluator {
     /// `None` beyond the cursor.
     state: Option<ReadResult>,
     bounds: Option<CounterBounds>,
-    id_uses: FxHashMap<Bytes, IdUse>,
+    id_uses: FxHashMap<IdBytes, IdUse>,
 }
 
 impl QueueEvaluator {
     /// Starts before the first entry, where the key has `state`.
     pub fn new(state: ReadResult) -> Self {
-        Self { state: Some(state), bounds: None, id_uses: FxHashMap::default() }
+        Self::from_position(Some(state), None)
     }
 
     /// Moves past the next entry, whose `evaluation` is from [`Self::evaluate_entry`].
     pub fn pass_entry(&mut self, evaluation: &EntryEvaluation) {
-        (self.state, self.bounds) = (evaluation.state_after.clone(), evaluation.bounds_after);
+        self.resume_at(evaluation.state_after.clone(), evaluation.bounds_after);
         self.record_id_uses(evaluation);
     }
 
-    /// Starts after the entry that has `evaluation`, without the request IDs of any entry.
-    pub(super) fn resume_after(evaluation: &EntryEvaluation) -> Self {
-        let (state, bounds) = (evaluation.state_after.clone(), evaluation.bounds_after);
+    /// Starts where the key has `state`, or else `bounds`, without the request IDs of any entry.
+    pub(super) fn from_position(state: Option<ReadResult>, bounds: Option<CounterBounds>) -> Self {
         Self { state, bounds, id_uses: FxHashMap::default() }
+    }
+
+    /// Moves to where the key has `state`, or else `bounds`.
+    pub(super) fn resume_at(&mut self, state: Option<ReadResult>, bounds: Option<CounterBounds>) {
+        (self.state, self.bounds) = (state, bounds);
+    }
+
+    /// Returns the state of the key. The evaluator must not be beyond the cursor.
+    pub(super) fn get_state(&self) -> &ReadResult {
+        self.state.as_ref().expect("the evaluator is at the cursor")
     }
 
     /// Takes what an earlier entry does to its request IDs from its `evaluation`.
@@ -324,7 +332,7 @@ fn answer_used_id(
 ) -> Option<WriteResult> {
     let stored = match &queued.state {
         IdState::Expired => return Some(describe_state(WriteStatus::IdExpired, state.into())),
-        IdState::Stored(stored) => stored,
+        IdState::Stored(stored) => &**stored,
         IdState::Fresh => earlier_result?,
     };
     Some(answer_duplicate(stored.clone(), fingerprint, state.into()))

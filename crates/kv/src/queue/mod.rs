@@ -11,16 +11,23 @@ mod evaluator;
 mod view;
 mod votes;
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::payload::{PartView, PayloadView};
 use crate::{Attempt, AttemptOutcome, CommandTime, ReadResult, WriteResult};
 pub use evaluator::{EntryEvaluation, QueueEvaluator};
 pub use view::{QueueView, ViewEntry, ViewPosition};
 pub use votes::{AttemptKnowledge, AttemptStatus, Vote};
+
+/// A key of a hash table. Comparing a short one reads no further cache line.
+pub type InlineKey = SmallVec<[u8; 40]>;
 
 /// The position of an entry among all that its key ever queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -49,15 +56,18 @@ pub(crate) struct StoredResult {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum IdState {
     Fresh,
-    Stored(StoredResult),
+    Stored(Box<StoredResult>),
     Expired,
 }
+
+/// An encoded request ID. A generated one needs no allocation.
+pub(crate) type IdBytes = SmallVec<[u8; 24]>;
 
 /// One request ID of an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct QueuedId {
     /// The binary form, with a UUID in lower case.
-    pub id: Bytes,
+    pub id: IdBytes,
     pub time: CommandTime,
     pub state: IdState,
 }
@@ -67,31 +77,50 @@ pub(crate) struct QueuedId {
 pub struct QueueEntry {
     pub(crate) outcome: Option<AttemptOutcome>,
     /// One for each item of [`PayloadView::list_recorded_ids`].
-    pub(crate) ids: Arc<[QueuedId]>,
-    pub(crate) payload: Bytes,
+    pub(crate) ids: SmallVec<[QueuedId; 1]>,
+    /// It is the entry's only allocation, which the store and the view share.
+    #[serde(serialize_with = "serialize_payload", deserialize_with = "deserialize_payload")]
+    pub(crate) payload: Arc<[u8]>,
 }
+
+fn serialize_payload<S: Serializer>(payload: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(payload)
+}
+
+fn deserialize_payload<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
+    Bytes::deserialize(deserializer).map(|payload| payload[..].into())
+}
+
+/// The keys of the other parts, in a payload.
+pub type BorrowedKeys<'a> = SmallVec<[&'a [u8]; 4]>;
 
 /// What a replica needs to send the vote and the results of a part.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PartHeader {
+pub struct PartHeader<Keys = Vec<Bytes>> {
     /// The attempt, which names the origin.
     pub attempt: Attempt,
     /// The keys of the other parts.
-    pub other_keys: Vec<Bytes>,
+    pub other_keys: Keys,
     /// Whether the origin waits for the results of the operations.
     pub returns_values: bool,
     /// Whether the part has no vote and no outcome.
     pub is_read_part: bool,
 }
 
-impl PartHeader {
-    pub(crate) fn from_part(part: &PartView) -> Option<Self> {
+impl<'a> PartHeader<BorrowedKeys<'a>> {
+    pub(crate) fn from_part(part: &PartView<'a>) -> Option<Self> {
         Some(Self {
             attempt: part.attempt?,
-            other_keys: part.other_keys.iter().copied().map(Bytes::copy_from_slice).collect(),
+            other_keys: SmallVec::from_slice(&part.other_keys),
             returns_values: part.returns_values,
             is_read_part: part.id.is_none(),
         })
+    }
+
+    pub(crate) fn copy_keys(self) -> PartHeader {
+        let Self { attempt, other_keys, returns_values, is_read_part } = self;
+        let other_keys = other_keys.into_iter().map(Bytes::copy_from_slice).collect();
+        PartHeader { attempt, other_keys, returns_values, is_read_part }
     }
 }
 
@@ -106,12 +135,15 @@ impl QueueEntry {
         &mut self,
         find_result: impl Fn(&[u8]) -> Option<&'a StoredResult>,
     ) {
-        for index in 0..self.ids.len() {
-            let QueuedId { id, state, .. } = &self.ids[index];
+        for QueuedId { id, state, .. } in &mut self.ids {
             if let Some(stored) = find_result(id).filter(|_| *state == IdState::Fresh) {
-                Arc::make_mut(&mut self.ids)[index].state = IdState::Stored(stored.clone());
+                *state = IdState::Stored(Box::new(stored.clone()));
             }
         }
+    }
+
+    fn iter_id_hashes(&self) -> impl Iterator<Item = u64> {
+        self.ids.iter().map(|queued| xxh3_64(&queued.id))
     }
 
     /// Returns the attempt, if this is a part that votes.
@@ -122,6 +154,11 @@ impl QueueEntry {
 
     /// Returns the header, if this is a part with an attempt.
     pub fn find_part_header(&self) -> Option<PartHeader> {
+        self.borrow_part_header().map(PartHeader::copy_keys)
+    }
+
+    /// Like [`Self::find_part_header`], without a copy of the keys.
+    pub fn borrow_part_header(&self) -> Option<PartHeader<BorrowedKeys<'_>>> {
         let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
         PartHeader::from_part(&part)
     }
@@ -136,16 +173,17 @@ pub struct RetainedOutcome {
     pub other_keys: Vec<Bytes>,
 }
 
-/// An entry that has left its queue.
+/// The entries that have left the front of a queue.
 #[derive(Clone, Debug)]
-pub struct DrainedEntry {
-    /// Its former position.
-    pub number: EntryNumber,
-    /// The entry.
-    pub entry: QueueEntry,
-    /// Its final evaluation.
-    pub evaluation: EntryEvaluation,
+pub struct DrainedEntries {
+    /// For each, its vote and the key's version after it. A view must have found the same.
+    pub summaries: SmallVec<[(Option<Vote>, u64); 1]>,
+    /// The state of the key after the last one.
+    pub state: ReadResult,
 }
+
+/// Attempts, each with its outcome.
+pub type AttemptOutcomes = SmallVec<[(Attempt, AttemptOutcome); 1]>;
 
 /// A change of a key's queue. The events of a key are enough to maintain a copy of its [`KeyQueue`].
 #[derive(Clone, Debug)]
@@ -167,11 +205,11 @@ pub enum QueueEvent {
         key_timestamp: Attempt,
     },
     /// These queued parts have got their outcomes.
-    OutcomesLogged(Vec<(Attempt, AttemptOutcome)>),
-    /// [`KeyQueue::drain_entries`] has removed these entries, with only the logged outcomes.
-    Drained(Vec<DrainedEntry>),
+    OutcomesLogged(AttemptOutcomes),
+    /// [`KeyQueue::drain_entries`] has removed these entries.
+    Drained(DrainedEntries),
     /// The retained outcomes of these attempts, which are in ascending order, have been removed if they existed.
-    Forgotten(Vec<Attempt>),
+    Forgotten(SmallVec<[Attempt; 1]>),
     /// A read part has found no queue, and has executed at once.
     ReadExecuted(Attempt, WriteResult),
 }
@@ -198,44 +236,94 @@ pub fn evaluate_queue(
     })
 }
 
+/// Returns the index of the part of `attempt` among `count` entries. It tries `likely_index` first, which reads the least memory.
+fn find_part_index(
+    attempt: Attempt,
+    likely_index: usize,
+    count: usize,
+    get_number: impl Fn(usize) -> EntryNumber,
+) -> Option<usize> {
+    let (number, mut indexes, mut index) = (EntryNumber::from(attempt), 0..count, likely_index);
+    while !indexes.is_empty() {
+        if !indexes.contains(&index) {
+            index = indexes.start.midpoint(indexes.end);
+        }
+        match get_number(index).cmp(&number) {
+            Ordering::Less => indexes.start = index + 1,
+            Ordering::Equal => return Some(index),
+            Ordering::Greater => indexes.end = index,
+        }
+    }
+    None
+}
+
 impl KeyQueue {
-    /// Gives `outcome` to the part of `attempt`. Returns whether that is queued, and had none.
-    pub fn set_logged_outcome(&mut self, attempt: Attempt, outcome: AttemptOutcome) -> bool {
-        let index = self.entries.binary_search_by_key(&attempt.into(), |&(number, _)| number);
-        let entry = index.ok().map(|index| &mut self.entries[index].1);
-        // A void that follows from `Unclear` may come after the true outcome.
-        entry
-            .filter(|entry| entry.outcome.is_none())
-            .map(|entry| entry.outcome = Some(outcome))
-            .is_some()
+    /// Gives `outcomes` to the queued parts that have none, and returns those that it has used.
+    pub fn set_logged_outcomes(
+        &mut self,
+        outcomes: &[(Attempt, AttemptOutcome)],
+    ) -> AttemptOutcomes {
+        let (mut logged, mut next_index) = (SmallVec::new(), 0);
+        for &(attempt, outcome) in outcomes {
+            let get_number = |index: usize| self.entries[index].0;
+            let Some(index) = find_part_index(attempt, next_index, self.entries.len(), get_number)
+            else {
+                continue;
+            };
+            let entry = &mut self.entries[index].1;
+            // A void that follows from `Unclear` may come after the true outcome.
+            if entry.outcome.is_none() {
+                entry.outcome = Some(outcome);
+                logged.push((attempt, outcome));
+            }
+            next_index = index + 1;
+        }
+        logged
     }
 
-    /// Removes the entries before the first voting part whose outcome is neither logged nor known, and applies them to
-    /// `state`. The remaining entries get the results that those have stored under their request IDs.
+    /// Removes the entries before the first voting part without a logged outcome, applies them to `state`, and gives each
+    /// to `visit`. The remaining entries get the results that those have stored under their request IDs.
     pub fn drain_entries(
         &mut self,
-        get_knowledge: impl Fn(Attempt) -> AttemptKnowledge,
-    ) -> Vec<DrainedEntry> {
-        let logged_count = self.entries.iter().filter(|(_, entry)| entry.outcome.is_some()).count();
-        let (mut evaluator, mut drained) =
-            (QueueEvaluator::new(self.state.clone()), Vec::with_capacity(logged_count));
+        mut visit: impl FnMut(EntryNumber, &QueueEntry, &EntryEvaluation),
+    ) -> DrainedEntries {
+        let (mut evaluator, mut summaries) =
+            (QueueEvaluator::new(self.state.clone()), SmallVec::new());
+        let shared_hashes = self.find_shared_id_hashes();
+        let shares_id = |entry: &QueueEntry| {
+            !shared_hashes.is_empty()
+                && entry.iter_id_hashes().any(|hash| shared_hashes.contains(&hash))
+        };
         for (number, entry) in &self.entries {
-            let evaluation = evaluator.evaluate_entry(entry, &get_knowledge);
-            if evaluation.state_after.is_none() || evaluation.awaits_outcome {
+            let evaluation = evaluator.evaluate_entry(entry, &|_| AttemptKnowledge::Undecided);
+            let Some(state) =
+                evaluation.state_after.as_ref().filter(|_| !evaluation.awaits_outcome)
+            else {
                 break;
+            };
+            summaries.push((evaluation.vote, state.version));
+            visit(*number, entry, &evaluation);
+            if shares_id(entry) {
+                evaluator.record_id_uses(&evaluation);
             }
-            if drained.len() + 1 < self.entries.len() {
-                evaluator.pass_entry(&evaluation);
-            }
-            drained.push(DrainedEntry { number: *number, entry: entry.clone(), evaluation });
+            evaluator.resume_at(evaluation.state_after, None);
         }
-        let Some(last) = drained.last() else { return drained };
-        self.state = last.evaluation.state_after.clone().expect("a drained entry has a state");
-        self.entries.drain(..drained.len());
-        for (_, entry) in &mut self.entries {
+        self.state = evaluator.get_state().clone();
+        self.entries.drain(..summaries.len());
+        for (_, entry) in self.entries.iter_mut().filter(|(_, entry)| shares_id(entry)) {
             // The request record of a drained entry can expire before the next drain.
             entry.adopt_stored_results(|id| evaluator.find_stored_result(id));
         }
-        drained
+        DrainedEntries { summaries, state: self.state.clone() }
+    }
+
+    /// Returns the hashes of the request IDs that occur more than once. Only their uses can affect another entry.
+    fn find_shared_id_hashes(&self) -> FxHashSet<u64> {
+        if self.entries.len() < 2 {
+            return FxHashSet::default();
+        }
+        let mut seen = FxHashSet::with_capacity_and_hasher(self.entries.len(), Default::default());
+        let hashes = self.entries.iter().flat_map(|(_, entry)| entry.iter_id_hashes());
+        hashes.filter(|&hash| !seen.insert(hash)).collect()
     }
 }

@@ -1,26 +1,76 @@
 //! A copy of one key's queue that is evaluated incrementally, as entries join and knowledge grows.
 //!
-//! Each entry keeps its latest evaluation. The next one needs only that of its predecessor, and those of the earlier
-//! entries with one of its request IDs, so a step takes constant time and a drain repeats no work.
+//! Each entry keeps the position after it: the key's state, or bounds of it. An evaluation needs only the position before
+//! its entry, and the earlier entries with one of its request IDs. So a step takes constant time, and a drain repeats no work.
+//! An entry leaves the cache before its drain, so it is small, and its results are computed again when they are needed.
 
 use std::collections::{BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::bounds::find_early_vote;
+use super::bounds::{CounterBounds, find_early_vote};
 use super::{
-    AttemptKnowledge, DrainedEntry, EntryEvaluation, EntryNumber, QueueEntry, QueueEvaluator, Vote,
+    AttemptKnowledge, DrainedEntries, EntryEvaluation, EntryNumber, QueueEntry, QueueEvaluator,
+    Vote, find_part_index,
 };
 use crate::payload::PayloadView;
-use crate::{Attempt, AttemptOutcome, ReadResult};
+use crate::{Attempt, AttemptOutcome, ReadResult, parse_counter};
 
 /// The evaluations beyond the cursor that each new entry or fact permits to repeat. It keeps the total cost linear.
 const REPETITIONS_PER_INPUT: usize = 4;
 
 /// The count of entries that have joined a view before one.
 pub type ViewPosition = usize;
+
+/// What is known about the key after an entry.
+#[derive(Debug)]
+enum KeyPosition {
+    BeyondCursor(Option<CounterBounds>),
+    /// A state without an allocation, for the keys whose queues are long.
+    Counter {
+        value: i64,
+        version: u64,
+    },
+    State(ReadResult),
+}
+
+impl KeyPosition {
+    fn from_evaluation(evaluation: &EntryEvaluation) -> Self {
+        let Some(state) = &evaluation.state_after else {
+            return Self::BeyondCursor(evaluation.bounds_after);
+        };
+        let text = state.value.as_deref().filter(|_| state.lifetime.is_unlimited());
+        let counter = text
+            .and_then(parse_counter)
+            .filter(|&value| Some(itoa::Buffer::new().format(value).as_bytes()) == text);
+        counter.map_or_else(
+            || Self::State(state.clone()),
+            |value| Self::Counter { value, version: state.version },
+        )
+    }
+
+    fn find_state(&self) -> Option<ReadResult> {
+        match *self {
+            Self::BeyondCursor(_) => None,
+            Self::Counter { value, version } => {
+                let text = Bytes::copy_from_slice(itoa::Buffer::new().format(value).as_bytes());
+                Some(ReadResult::new(Some(text), version))
+            }
+            Self::State(ref state) => Some(state.clone()),
+        }
+    }
+
+    fn find_version(&self) -> Option<u64> {
+        match *self {
+            Self::BeyondCursor(_) => None,
+            Self::Counter { version, .. } | Self::State(ReadResult { version, .. }) => {
+                Some(version)
+            }
+        }
+    }
+}
 
 /// One entry of a [`QueueView`].
 #[derive(Debug)]
@@ -29,14 +79,17 @@ pub struct ViewEntry<Data> {
     pub number: EntryNumber,
     /// The entry.
     pub entry: QueueEntry,
-    /// The latest evaluation. Whatever it reports is final.
-    pub evaluation: EntryEvaluation,
+    /// The vote, once it is known.
+    pub vote: Option<Vote>,
     /// What is known about the attempt, if this is a part that votes.
     pub knowledge: AttemptKnowledge,
     /// The state that the view's owner keeps per entry.
     pub data: Data,
     /// Whether another entry of the view has had one of its request IDs.
     shares_id: bool,
+    /// The latest evaluation, if `shares_id`.
+    evaluation: Option<Box<EntryEvaluation>>,
+    after: KeyPosition,
 }
 
 /// A queue with the evaluations of its entries. It must get every [`QueueEvent`](super::QueueEvent) of its key, in order.
@@ -59,9 +112,10 @@ pub struct QueueView<Data> {
     /// The next entry of that pass, until it ends.
     pass_position: Option<ViewPosition>,
     repetition_budget: usize,
-    /// The entries with a request ID of a drained one. The store decides about that ID now, so they may use it differently.
+    /// The entries whose use of a request ID must be evaluated again: a later entry has that ID, or an earlier one with it
+    /// has been drained, so that the store decides about it now.
     outdated_positions: BTreeSet<ViewPosition>,
-    /// The positions of the entries with each hash of a request ID, in ascending order.
+    /// The positions of the entries with each hash of a request ID, in ascending order. It is empty until a second entry joins.
     id_positions: FxHashMap<u64, SmallVec<[ViewPosition; 2]>>,
 }
 
@@ -95,14 +149,14 @@ impl<Data> QueueView<Data> {
     }
 
     /// Returns the state of the key before the cursor.
-    pub fn get_cursor_state(&self) -> &ReadResult {
-        let last = self.cursor.checked_sub(self.start + 1).map(|index| &self.entries[index]);
-        last.and_then(|entry| entry.evaluation.state_after.as_ref()).unwrap_or(&self.state)
+    pub fn get_cursor_state(&self) -> ReadResult {
+        self.create_evaluator(self.cursor).get_state().clone()
     }
 
     /// Returns the deadline at the cursor, unless the key has it before the first entry too.
     pub fn find_undrained_deadline(&self) -> Option<crate::Deadline> {
-        let lifetime = self.get_cursor_state().lifetime;
+        let last = &self.entries[self.cursor.checked_sub(self.start + 1)?];
+        let KeyPosition::State(ReadResult { lifetime, .. }) = last.after else { return None };
         lifetime.find_deadline().filter(|_| lifetime != self.state.lifetime)
     }
 
@@ -120,10 +174,22 @@ impl<Data> QueueView<Data> {
         &mut self.entries[position - self.start]
     }
 
-    /// Returns the position of the part of `attempt`.
-    pub fn find_position(&self, attempt: Attempt) -> Option<ViewPosition> {
-        let index = self.entries.binary_search_by_key(&attempt.into(), |entry| entry.number);
-        Some(self.start + index.ok()?)
+    /// Returns the position of the part of `attempt`, which is found fastest at `likely_position`.
+    pub fn find_position(
+        &self,
+        attempt: Attempt,
+        likely_position: ViewPosition,
+    ) -> Option<ViewPosition> {
+        let (index, count) = (likely_position.saturating_sub(self.start), self.entries.len());
+        Some(
+            self.start
+                + find_part_index(attempt, index, count, |index| self.entries[index].number)?,
+        )
+    }
+
+    /// Returns the state of the key after the entry at `position`, if the cursor has passed that.
+    pub fn find_state_after(&self, position: ViewPosition) -> Option<ReadResult> {
+        self.get_entry(position).after.find_state()
     }
 
     /// Appends an entry, and returns its position.
@@ -133,24 +199,45 @@ impl<Data> QueueView<Data> {
         entry: QueueEntry,
         data: Data,
     ) -> ViewPosition {
-        let (position, mut shares_id) = (self.get_positions().end, false);
-        for queued in entry.ids.iter() {
-            let positions = self.id_positions.entry(xxh3_64(&queued.id)).or_default();
-            match positions.last() {
-                Some(&last) if last == position => continue,
-                Some(&last) => {
-                    (shares_id, self.entries[last - self.start].shares_id) = (true, true);
-                }
-                None => {}
-            }
-            positions.push(position);
-        }
+        let position = self.get_positions().end;
         let knowledge = entry.outcome.map(AttemptKnowledge::Decided).unwrap_or_default();
-        let evaluation = EntryEvaluation::default();
-        self.entries.push_back(ViewEntry { number, entry, evaluation, knowledge, data, shares_id });
+        let (vote, evaluation, after) = (None, None, KeyPosition::BeyondCursor(None));
+        self.entries.push_back(ViewEntry {
+            number,
+            entry,
+            vote,
+            knowledge,
+            data,
+            shares_id: false,
+            evaluation,
+            after,
+        });
+        if self.entries.len() == 2 && self.id_positions.is_empty() {
+            self.register_ids(self.start);
+        }
+        if self.entries.len() > 1 {
+            self.register_ids(position);
+        }
         self.is_cursor_stale |= position == self.cursor;
         self.add_repetition_budget(REPETITIONS_PER_INPUT);
         position
+    }
+
+    fn register_ids(&mut self, position: ViewPosition) {
+        for hash in SmallVec::<[_; 1]>::from_iter(self.get_entry(position).entry.iter_id_hashes()) {
+            let positions = self.id_positions.entry(hash).or_default();
+            let earlier = positions.last().copied();
+            if earlier != Some(position) {
+                positions.push(position);
+            }
+            if let Some(earlier) = earlier.filter(|&earlier| earlier != position) {
+                self.get_entry_mut(position).shares_id = true;
+                let was_shared =
+                    std::mem::replace(&mut self.get_entry_mut(earlier).shares_id, true);
+                self.outdated_positions
+                    .extend((!was_shared && earlier < self.evaluated_end).then_some(earlier));
+            }
+        }
     }
 
     /// Takes the present `knowledge` about the part at `position`. Returns whether that is new.
@@ -185,10 +272,12 @@ impl<Data> QueueView<Data> {
             (self.repetition_budget + count).min(REPETITIONS_PER_INPUT * self.entries.len());
     }
 
-    /// Evaluates one entry about which more may be known, and returns its position. Returns `None` once the view is current.
-    pub fn evaluate_next_entry(&mut self) -> Option<ViewPosition> {
+    /// Evaluates one entry about which more may be known, and returns that with its position. Returns `None` once the view is
+    /// current. Whatever an evaluation reports is final.
+    pub fn evaluate_next_entry(&mut self) -> Option<(ViewPosition, EntryEvaluation)> {
         let position = self.select_next_entry()?;
         let evaluation = self.compute_evaluation(position);
+        let is_passed = position < self.cursor;
         if position == self.cursor {
             self.is_cursor_stale = evaluation.state_after.is_some();
             self.cursor += usize::from(self.is_cursor_stale);
@@ -198,8 +287,13 @@ impl<Data> QueueView<Data> {
             self.unvoted_end = self.unvoted_end.max(position + 1);
         }
         self.evaluated_end = self.evaluated_end.max(position + 1);
-        self.get_entry_mut(position).evaluation = evaluation;
-        Some(position)
+        let entry = self.get_entry_mut(position);
+        entry.vote = entry.vote.or(evaluation.vote);
+        entry.evaluation = entry.shares_id.then(|| Box::new(evaluation.clone()));
+        if !is_passed {
+            entry.after = KeyPosition::from_evaluation(&evaluation);
+        }
+        Some((position, evaluation))
     }
 
     fn select_next_entry(&mut self) -> Option<ViewPosition> {
@@ -228,7 +322,7 @@ impl<Data> QueueView<Data> {
 
     /// Returns the other entries that may have a request ID of `entry`, in ascending order.
     fn list_id_positions(&self, entry: &QueueEntry) -> Vec<ViewPosition> {
-        let lists = entry.ids.iter().filter_map(|id| self.id_positions.get(&xxh3_64(&id.id)));
+        let lists = entry.iter_id_hashes().filter_map(|hash| self.id_positions.get(&hash));
         let mut positions: Vec<_> = lists.flatten().copied().collect();
         positions.sort_unstable();
         positions.dedup();
@@ -237,23 +331,31 @@ impl<Data> QueueView<Data> {
 
     /// Returns the evaluator before the entry at `position`, without the request IDs of earlier entries.
     fn create_evaluator(&self, position: ViewPosition) -> QueueEvaluator {
-        match position == self.start {
-            true => QueueEvaluator::new(self.state.clone()),
-            false => QueueEvaluator::resume_after(&self.get_entry(position - 1).evaluation),
+        if position == self.start {
+            return QueueEvaluator::new(self.state.clone());
+        }
+        match &self.get_entry(position - 1).after {
+            &KeyPosition::BeyondCursor(bounds) => QueueEvaluator::from_position(None, bounds),
+            known => QueueEvaluator::from_position(known.find_state(), None),
         }
     }
 
-    fn compute_evaluation(&self, position: ViewPosition) -> EntryEvaluation {
+    /// Returns what is known about the entry at `position`. The view must be current up to there.
+    pub fn compute_evaluation(&self, position: ViewPosition) -> EntryEvaluation {
         let ViewEntry { entry, knowledge, shares_id, .. } = self.get_entry(position);
         let mut evaluator = self.create_evaluator(position);
         if !shares_id {
             return evaluator.evaluate_entry(entry, &|_| *knowledge);
         }
         for earlier in self.list_id_positions(entry).into_iter().filter(|&other| other < position) {
-            evaluator.record_id_uses(&self.get_entry(earlier).evaluation);
+            let evaluation = self.get_entry(earlier).evaluation.as_ref();
+            evaluator.record_id_uses(
+                evaluation.expect("an earlier entry with a shared ID is evaluated"),
+            );
         }
         evaluator.evaluate_entry(entry, &|attempt| {
-            self.get_entry(self.find_position(attempt).expect("the part is in the view")).knowledge
+            self.get_entry(self.find_position(attempt, position).expect("the part is in the view"))
+                .knowledge
         })
     }
 
@@ -266,48 +368,54 @@ impl<Data> QueueView<Data> {
             .find(|&last| find_early_vote(&part.operations[..=last], bounds) == Some(Vote::No))
     }
 
-    /// Removes the first entry, which the store has `drained`. The view must be current.
+    /// Removes the entries that the store has `drained`, and gives each to `visit`. The view must be current.
     ///
     /// # Panics
     ///
-    /// If the view has reported anything else about that entry.
-    pub fn pop_entry(&mut self, drained: &DrainedEntry) -> ViewEntry<Data> {
-        let (DrainedEntry { number, evaluation: expected, .. }, position) = (drained, self.start);
-        let entry = self.entries.pop_front().expect("the view has each drained entry");
-        let actual = &entry.evaluation;
-        assert!(
-            entry.number == *number
-                && (actual.vote, &actual.state_after) == (expected.vote, &expected.state_after)
-                && (actual.outcome == expected.outcome || actual.awaits_outcome),
-            "the view of {:?} has {actual:?}, and the drain of {number:?} has {expected:?}",
-            entry.number
-        );
-        self.state = expected.state_after.clone().expect("a drained entry has a state");
-        self.start += 1;
-        for queued in entry.entry.ids.iter() {
-            let hash = xxh3_64(&queued.id);
-            if let Some(mut positions) = self.id_positions.remove(&hash) {
-                positions.retain(|other| *other != position);
-                self.id_positions.extend((!positions.is_empty()).then_some((hash, positions)));
+    /// If the view has found another vote or state.
+    pub fn pop_entries(&mut self, drained: DrainedEntries, mut visit: impl FnMut(ViewEntry<Data>)) {
+        for (index, &(vote, version)) in drained.summaries.iter().enumerate() {
+            let (position, entry) = (self.start, self.get_entry(self.start));
+            let number = entry.number;
+            assert_eq!(
+                (entry.vote, entry.after.find_version()),
+                (vote, Some(version)),
+                "the view and the drain of {number:?} differ"
+            );
+            if entry.shares_id {
+                self.store_results();
             }
+            let entry = self.entries.pop_front().expect("the view has each drained entry");
+            self.start += 1;
+            let is_last = index + 1 == drained.summaries.len();
+            if is_last || self.entries[0].shares_id {
+                self.state = entry.after.find_state().expect("the cursor has passed the entry");
+            }
+            for hash in entry.entry.iter_id_hashes() {
+                if let Some(mut positions) = self.id_positions.remove(&hash) {
+                    positions.retain(|other| *other != position);
+                    self.id_positions.extend((!positions.is_empty()).then_some((hash, positions)));
+                }
+            }
+            visit(entry);
         }
-        if entry.shares_id {
-            self.store_results(drained);
-            self.outdated_positions.remove(&position);
-            self.outdated_positions.extend(self.list_id_positions(&entry.entry));
-            (self.is_cursor_stale, self.are_bounds_stale) = (true, true);
-        }
-        entry
+        assert_eq!(self.state, drained.state, "the view and the drain end in different states");
     }
 
-    /// Gives the results of `drained` to the later entries with its request IDs, as the store does.
-    fn store_results(&mut self, drained: &DrainedEntry) {
-        for (index, stored) in drained.evaluation.iter_records() {
-            let id = &drained.entry.ids[index].id;
-            for &position in self.id_positions.get(&xxh3_64(id)).into_iter().flatten() {
-                let entry = &mut self.entries[position - self.start].entry;
-                entry.adopt_stored_results(|other| (other == id).then_some(stored));
-            }
+    /// Gives the results of the first entry to the later ones with its request IDs, as its drain does in the store.
+    fn store_results(&mut self) {
+        let (evaluation, first) =
+            (self.compute_evaluation(self.start), self.entries[0].entry.clone());
+        let find_result = |id: &[u8]| {
+            evaluation
+                .iter_records()
+                .find(|&(index, _)| first.ids[index].id[..] == *id)
+                .map(|record| record.1)
+        };
+        self.outdated_positions.remove(&self.start);
+        for position in self.list_id_positions(&first).into_iter().skip(1) {
+            self.get_entry_mut(position).entry.adopt_stored_results(find_result);
+            self.outdated_positions.insert(position);
         }
     }
 }

@@ -13,19 +13,23 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::table::{StoreTable, section_tags};
 use crate::codec::{Reader, Writer};
 use crate::packed_map::{Entry, KeyBuffer, PackedMap, Page};
 use crate::payload::PayloadView;
 use crate::queue::IdState;
-use crate::{Attempt, EntryNumber, MAX_KEY_SIZE, QueueEntry, RestoredRecord, RetainedOutcome};
+use crate::{
+    Attempt, AttemptOutcome, EntryNumber, InlineKey, MAX_KEY_SIZE, QueueEntry, RestoredRecord,
+    RetainedOutcome,
+};
 
 /// What an entry counts for beside its key and its value's contents. Like the next constant, it is near the true size.
 const ENTRY_OVERHEAD_SIZE: usize = 96;
-const QUEUED_ID_SIZE: usize = 112;
+const QUEUED_ID_SIZE: usize = 64;
 
 /// The value of an [`EntryTable`].
 pub(super) trait TableValue: Clone + Serialize + DeserializeOwned + Send + Sync {
@@ -60,15 +64,42 @@ impl TableValue for QueueEntry {
     }
 }
 
-impl TableValue for RetainedOutcome {
+/// A [`RetainedOutcome`] that needs no allocation for a few short keys.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct StoredOutcome {
+    pub outcome: AttemptOutcome,
+    /// Each with its size.
+    other_keys: SmallVec<[u8; 80]>,
+}
+
+impl StoredOutcome {
+    pub fn new(outcome: AttemptOutcome, keys: &[&[u8]]) -> Self {
+        let mut other_keys = SmallVec::new();
+        keys.iter().for_each(|key| other_keys.write_sized(key));
+        Self { outcome, other_keys }
+    }
+
+    /// Iterates over the keys. A malformed one is `None`.
+    fn iter_keys(&self) -> impl Iterator<Item = Option<&[u8]>> {
+        let mut reader = Reader(&self.other_keys);
+        std::iter::from_fn(move || (!reader.0.is_empty()).then(|| reader.read_sized()))
+    }
+
+    pub fn decode(&self) -> RetainedOutcome {
+        let other_keys = self.iter_keys().flatten().map(Bytes::copy_from_slice).collect();
+        RetainedOutcome { outcome: self.outcome, other_keys }
+    }
+}
+
+impl TableValue for StoredOutcome {
     const SECTION_TAG: u8 = section_tags::RETAINED_OUTCOMES;
 
     fn get_size(&self) -> usize {
-        self.other_keys.iter().map(|key| size_of_val(key) + key.len()).sum()
+        self.other_keys.len()
     }
 
     fn is_valid(&self) -> bool {
-        self.other_keys.iter().all(|key| key.len() <= MAX_KEY_SIZE)
+        self.iter_keys().all(|key| key.is_some_and(|key| key.len() <= MAX_KEY_SIZE))
     }
 }
 
@@ -78,7 +109,7 @@ type Entries<Value> = Vec<(EntryNumber, Value)>;
 #[derive(Clone)]
 pub(super) struct EntryTable<Value> {
     /// The keys with entries. A clone shares it until the next change. `None` while there is no entry.
-    keys: Option<Arc<FxHashMap<Bytes, Entries<Value>>>>,
+    keys: Option<Arc<FxHashMap<InlineKey, Entries<Value>>>>,
     /// The sum of [`measure_entries`] over the keys.
     size: u64,
 }
@@ -137,14 +168,14 @@ impl<Value: TableValue> EntryTable<Value> {
 
     /// Iterates over the keys that have entries, in no useful order.
     pub fn iter_keys(&self) -> impl Iterator<Item = Bytes> {
-        self.keys.iter().flat_map(|keys| keys.keys().cloned())
+        self.keys.iter().flat_map(|keys| keys.keys().map(|key| Bytes::copy_from_slice(key)))
     }
 
     pub fn put_value(&mut self, key: &[u8], number: EntryNumber, value: Value) {
         let (keys, entry) = (Arc::make_mut(self.keys.get_or_insert_default()), [(number, value)]);
         self.size += measure_entries(key, &entry);
         let Some(entries) = keys.get_mut(key) else {
-            keys.insert(Bytes::copy_from_slice(key), entry.into());
+            keys.insert(InlineKey::from_slice(key), entry.into());
             return;
         };
         let replaced =
@@ -233,7 +264,7 @@ impl<Value: TableValue> StoreTable for EntryTable<Value> {
     fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
         let mut parts = vec![Self::default(); split_keys.len() + 1];
         for (key, entries) in self.keys.iter().flat_map(|keys| keys.iter()) {
-            let part = &mut parts[split_keys.partition_point(|split_key| split_key <= key)];
+            let part = &mut parts[split_keys.partition_point(|split_key| split_key[..] <= key[..])];
             part.size += measure_entries(key, entries);
             Arc::make_mut(part.keys.get_or_insert_default()).insert(key.clone(), entries.clone());
         }

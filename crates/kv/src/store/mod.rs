@@ -28,11 +28,11 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::records::KeyRecord;
 use crate::request_id::NO_EXPIRY;
-use crate::{QueueEntry, ReadResult, RetainedOutcome, Scan, ScanEntry, ScanPage};
+use crate::{QueueEntry, ReadResult, Scan, ScanEntry, ScanPage};
 pub use chunks::StoreChunks;
 pub use deadline_index::ExpiringKey;
 use deadline_index::RestoreProgress;
-use entry_table::EntryTable;
+use entry_table::{EntryTable, StoredOutcome};
 use fingerprint_table::FingerprintTable;
 pub use fingerprint_table::{IdFingerprint, compute_id_fingerprint};
 pub use id_removal::is_id_in_sets;
@@ -83,7 +83,7 @@ pub struct Store {
     requests: RequestTable,
     fingerprints: FingerprintTable,
     queues: EntryTable<QueueEntry>,
-    retained: EntryTable<RetainedOutcome>,
+    retained: EntryTable<StoredOutcome>,
     progress: TransactionProgress,
     restore_progress: RestoreProgress,
     /// `None` unless the store comes from a damaged snapshot.

@@ -1,11 +1,10 @@
 //! The execution of parts, of `Settle`, and of every command on a key that has a queue.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Store;
+use super::entry_table::StoredOutcome;
 use super::execution::IdCheck;
 use crate::codec::Reader;
 use crate::payload::{PartView, PayloadView};
@@ -14,8 +13,8 @@ use crate::records::KeyRecord;
 use crate::request_id::EncodedId;
 use crate::{
     ApplySink, Attempt, AttemptKnowledge, AttemptOutcome, CommandOutcome, CommandTime,
-    DrainedEntry, EntryEvaluation, EntryNumber, KeyChange, KeyQueue, PartHeader, QueueEntry,
-    QueueEvaluator, QueueEvent, ReadResult, RetainedOutcome, Settle,
+    EntryEvaluation, EntryNumber, KeyChange, KeyQueue, PartHeader, QueueEntry, QueueEvaluator,
+    QueueEvent, ReadResult, Settle,
 };
 
 /// Maxima and a count over all keys of a range. No command reads them, so the order across keys does not matter.
@@ -39,7 +38,7 @@ impl Store {
     ) -> Option<CommandOutcome> {
         let attempt = part.attempt?;
         if let Err(key_timestamp) = self.keys.raise_timestamp(part.key, attempt, horizon_s) {
-            let header = PartHeader::from_part(part).expect("the part has an attempt");
+            let header = PartHeader::from_part(part).expect("the part has an attempt").copy_keys();
             sink.push_queue_event(part.key, QueueEvent::Rejected { header, key_timestamp });
             return Some(CommandOutcome::Rejected { key_timestamp });
         }
@@ -65,7 +64,7 @@ impl Store {
         let entry = QueueEntry {
             outcome: None,
             ids: self.check_queued_ids(payload, time),
-            payload: Bytes::copy_from_slice(bytes),
+            payload: bytes.into(),
         };
         let last_number = self.queues.find_last_number(key);
         let next_number = last_number.map(|last| EntryNumber { offset: last.offset + 1, ..last });
@@ -87,7 +86,11 @@ impl Store {
         CommandOutcome::Queued(number)
     }
 
-    fn check_queued_ids(&mut self, payload: &PayloadView, time: CommandTime) -> Arc<[QueuedId]> {
+    fn check_queued_ids(
+        &mut self,
+        payload: &PayloadView,
+        time: CommandTime,
+    ) -> SmallVec<[QueuedId; 1]> {
         let key = payload.get_key();
         let check_id = |(index, (id, is_resolve))| {
             let time = match payload {
@@ -97,7 +100,7 @@ impl Store {
             let slot = self.requests.find_slot_in_any_case(id, key);
             let state = match self.check_request_id(&slot, id, key, is_resolve, time) {
                 IdCheck::Fresh => IdState::Fresh,
-                IdCheck::Stored => IdState::Stored(self.get_stored_result(&slot)),
+                IdCheck::Stored => IdState::Stored(self.get_stored_result(&slot).into()),
                 IdCheck::Expired => IdState::Expired,
             };
             QueuedId { id: id.copy_in_lowercase(), time, state }
@@ -161,80 +164,66 @@ impl Store {
             // A higher timestamp fences the attempt too.
             _ = self.keys.raise_timestamp(key, fence, horizon_s);
         }
-        let mut forgotten = settle.forgotten.clone();
+        let mut forgotten = SmallVec::from_slice(&settle.forgotten);
         forgotten.sort_unstable();
-        let is_forgotten = |attempt| forgotten.binary_search(&attempt).is_ok();
         if !forgotten.is_empty() {
             self.retained.update_values(key, |retained| {
-                retained.retain(|(number, _)| !is_forgotten(number.attempt))
+                retained.retain(|(number, _)| forgotten.binary_search(&number.attempt).is_err())
             });
         }
-        let drained = self.update_queue(key, settle, sink);
-        if !drained.is_empty() {
-            self.store_drained_entries(key, &drained, horizon_s, sink);
-            for DrainedEntry { number, entry, .. } in &drained {
-                // The key that logs an outcome last needs no second `Settle` to forget it.
-                if let Some(outcome) =
-                    entry.outcome.filter(|&outcome| outcome != AttemptOutcome::Void)
-                    && !is_forgotten(number.attempt)
-                    && let Some(PartHeader { other_keys, .. }) = entry.find_part_header()
-                {
-                    self.retained.put_value(key, *number, RetainedOutcome { outcome, other_keys });
+        if !settle.outcomes.is_empty() || settle.drains {
+            // A drain changes the other tables while it reads the queue.
+            let mut queues = std::mem::take(&mut self.queues);
+            queues.update_values(key, |entries| {
+                let mut queue = KeyQueue { state: self.get(key), entries: std::mem::take(entries) };
+                let logged = queue.set_logged_outcomes(&settle.outcomes);
+                if !logged.is_empty() {
+                    sink.push_queue_event(key, QueueEvent::OutcomesLogged(logged));
                 }
-            }
-            sink.push_queue_event(key, QueueEvent::Drained(drained));
+                if settle.drains {
+                    self.drain_queue(key, &mut queue, &forgotten, horizon_s, sink);
+                }
+                *entries = queue.entries;
+            });
+            self.queues = queues;
         }
         if !forgotten.is_empty() {
             sink.push_queue_event(key, QueueEvent::Forgotten(forgotten));
         }
     }
 
-    /// Logs the outcomes of `settle` in the queue of `key`. Returns the entries that it then drains.
-    fn update_queue(
+    /// Drains the `queue` of `key`. It retains no outcome of the `forgotten` attempts, which are in ascending order, so the
+    /// key that logs an outcome last needs no second `Settle`.
+    fn drain_queue(
         &mut self,
         key: &[u8],
-        settle: &Settle,
-        sink: &mut dyn ApplySink,
-    ) -> Vec<DrainedEntry> {
-        if settle.outcomes.is_empty() && !settle.drains {
-            return Vec::new();
-        }
-        let state = self.get(key);
-        let update = |entries: &mut Vec<_>| {
-            let mut queue = KeyQueue { state, entries: std::mem::take(entries) };
-            let mut logged = settle.outcomes.clone();
-            logged.retain(|&(attempt, outcome)| queue.set_logged_outcome(attempt, outcome));
-            if !logged.is_empty() {
-                sink.push_queue_event(key, QueueEvent::OutcomesLogged(logged));
-            }
-            let drained = if settle.drains {
-                queue.drain_entries(|_| AttemptKnowledge::Undecided)
-            } else {
-                Vec::new()
-            };
-            *entries = queue.entries;
-            drained
-        };
-        self.queues.update_values(key, update).unwrap_or_default()
-    }
-
-    fn store_drained_entries(
-        &mut self,
-        key: &[u8],
-        drained: &[DrainedEntry],
+        queue: &mut KeyQueue,
+        forgotten: &[Attempt],
         horizon_s: u32,
         sink: &mut dyn ApplySink,
     ) {
-        let last_change =
-            drained.iter().rev().find_map(|drained| drained.evaluation.changes.last());
-        self.store_state(key, last_change, horizon_s);
-        for DrainedEntry { number, entry, evaluation } in drained {
+        let mut has_changed = false;
+        let drained = queue.drain_entries(|number, entry, evaluation| {
+            has_changed |= !evaluation.changes.is_empty();
             self.store_records(key, entry, evaluation, horizon_s, sink);
-            if entry.outcome.is_some() {
-                self.progress.drained_timestamp =
-                    self.progress.drained_timestamp.max(Some(number.attempt));
-                self.progress.drained_count += 1;
+            let Some(outcome) = entry.outcome else { return };
+            self.progress.drained_timestamp =
+                self.progress.drained_timestamp.max(Some(number.attempt));
+            self.progress.drained_count += 1;
+            if outcome != AttemptOutcome::Void
+                && forgotten.binary_search(&number.attempt).is_err()
+                && let Some(header) = entry.borrow_part_header()
+            {
+                self.retained.put_value(
+                    key,
+                    number,
+                    StoredOutcome::new(outcome, &header.other_keys),
+                );
             }
+        });
+        self.store_state(key, Some(&drained.state).filter(|_| has_changed), horizon_s);
+        if !drained.summaries.is_empty() {
+            sink.push_queue_event(key, QueueEvent::Drained(drained));
         }
     }
 }

@@ -24,7 +24,7 @@ impl Store {
     pub fn is_id_queued(&self, key: &[u8], request_id: &Bytes) -> bool {
         let mut id = Vec::new();
         EncodedId::write(&normalize_request_id(request_id), &mut id);
-        let has_id = |entry: &QueueEntry| entry.ids.iter().any(|queued| queued.id == id);
+        let has_id = |entry: &QueueEntry| entry.ids.iter().any(|queued| queued.id[..] == id[..]);
         self.queues.get_values(key).iter().any(|(_, entry)| has_id(entry))
     }
 
@@ -48,7 +48,7 @@ impl Store {
         self.retained
             .get_values(key)
             .iter()
-            .map(|(number, retained)| (number.attempt, retained.clone()))
+            .map(|(number, retained)| (number.attempt, retained.decode()))
             .collect()
     }
 

@@ -165,32 +165,28 @@ impl Replica {
             }
             QueueEvent::Rejected { header, .. } => self.record_own_vote(header, Vote::Void),
             QueueEvent::OutcomesLogged(outcomes) => {
+                assert_eq!(self.queue.set_logged_outcomes(&outcomes), outcomes);
                 for (attempt, outcome) in outcomes {
-                    self.queue.set_logged_outcome(attempt, outcome);
                     self.view
-                        .set_logged_outcome(self.view.find_position(attempt).unwrap(), outcome);
+                        .set_logged_outcome(self.view.find_position(attempt, 0).unwrap(), outcome);
                     self.attempts.entry(attempt).or_default().outcome = Some(outcome);
                 }
             }
             QueueEvent::Drained(drained) => {
-                assert_eq!(
-                    self.queue.drain_entries(|_| AttemptKnowledge::Undecided).len(),
-                    drained.len()
-                );
-                drained
-                    .iter()
-                    .for_each(|drained| log.record_evaluation(drained.number, &drained.evaluation));
+                let expected = self.queue.drain_entries(|number, _, evaluation| {
+                    log.record_evaluation(number, evaluation)
+                });
+                assert_eq!(drained.summaries, expected.summaries);
                 self.evaluate_view(log);
-                drained.iter().for_each(|drained| _ = self.view.pop_entry(drained));
+                self.view.pop_entries(drained, drop);
             }
             QueueEvent::Forgotten(_) | QueueEvent::ReadExecuted(..) => {}
         }
     }
 
     fn evaluate_view(&mut self, log: &mut KeyLog) {
-        while let Some(position) = self.view.evaluate_next_entry() {
-            let entry = self.view.get_entry(position);
-            log.record_evaluation(entry.number, &entry.evaluation);
+        while let Some((position, evaluation)) = self.view.evaluate_next_entry() {
+            log.record_evaluation(self.view.get_entry(position).number, &evaluation);
         }
     }
 
@@ -213,8 +209,9 @@ impl Replica {
         self.view.add_repetition_budget(2 * evaluations.len());
         self.evaluate_view(log);
         for (position, expected) in self.view.get_positions().zip(&evaluations) {
-            let actual = &self.view.get_entry(position).evaluation;
-            assert_eq!(actual.state_after, expected.state_after);
+            let actual = self.view.get_entry(position);
+            log.record_evaluation(actual.number, &self.view.compute_evaluation(position));
+            assert_eq!(self.view.find_state_after(position), expected.state_after);
             if expected.awaits_outcome && expected.vote.is_some() {
                 assert_eq!(actual.vote, expected.vote);
             }

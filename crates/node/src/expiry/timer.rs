@@ -218,7 +218,7 @@ impl Run<'_> {
         if turn % replica.member_count != replica.own_rank || self.started.contains(&entry) {
             return;
         }
-        let state = (self.views.find_cursor_state(replica.id, &entry.key).cloned())
+        let state = (self.views.find_cursor_state(replica.id, &entry.key))
             .unwrap_or_else(|| replica.store.get(&entry.key));
         let is_current = state
             .lifetime

@@ -1,4 +1,7 @@
 //! What this node has heard about each attempt, for all its views together.
+//!
+//! A view holds an attempt until the outcome is known, and a coordinator's view until it is forgotten. So most attempts
+//! leave the table while they are still in the cache.
 
 use std::collections::hash_map::Entry;
 
@@ -34,6 +37,15 @@ impl PartSet {
     }
 }
 
+/// A view with a part of an attempt.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Holder {
+    pub view: ViewId,
+    /// The position of the part, until the view knows the outcome.
+    pub position: Option<ViewPosition>,
+    pub is_coordinator: bool,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct AttemptState {
     /// The parts that have voted yes or no.
@@ -47,8 +59,7 @@ pub(super) struct AttemptState {
     outcome: Option<AttemptOutcome>,
     /// A key has answered that the attempt is void or forgotten.
     pub is_unclear: bool,
-    /// The views with a part, each with its position while that is queued.
-    pub holders: SmallVec<[(ViewId, Option<ViewPosition>); 1]>,
+    pub holders: SmallVec<[Holder; 1]>,
     /// When a view of this node first had a part.
     pub executed_at_us: u64,
     /// The start of [`UNUSED_LIFETIME_US`].
@@ -89,17 +100,11 @@ impl AttemptState {
         }
     }
 
-    /// Notes that the view `holder` has one of `part_count` parts.
-    pub fn add_holder(
-        &mut self,
-        holder: (ViewId, Option<ViewPosition>),
-        part_count: u8,
-        now_us: u64,
-    ) {
+    /// Notes that `holder` has one of `part_count` parts.
+    pub fn add_holder(&mut self, holder: Holder, part_count: u8, now_us: u64) {
         if std::mem::replace(&mut self.part_count, part_count) == 0 {
             self.executed_at_us = now_us;
         }
-        self.holders.retain(|other| other.0 != holder.0);
         self.holders.push(holder);
     }
 }
@@ -129,21 +134,44 @@ impl AttemptTable {
             .or_insert_with(|| AttemptState { used_at_us: now_us, ..Default::default() })
     }
 
+    /// Notes that all holders of `attempt` know its `outcome`.
+    pub fn finish_voting(&mut self, attempt: Attempt, outcome: AttemptOutcome) {
+        let Entry::Occupied(mut entry) = self.states.entry(attempt) else { return };
+        let holders = &mut entry.get_mut().holders;
+        let had_holders = !holders.is_empty();
+        holders.retain(|holder| holder.is_coordinator);
+        holders.iter_mut().for_each(|holder| holder.position = None);
+        // A void attempt is decided without the votes of this node's other parts, which may be yet to execute.
+        if had_holders && holders.is_empty() && outcome != AttemptOutcome::Void {
+            entry.remove();
+        }
+    }
+
     /// Notes that `view` has finished its part of `attempt`.
     pub fn remove_holder(&mut self, attempt: Attempt, view: ViewId) {
         if let Entry::Occupied(mut entry) = self.states.entry(attempt) {
-            entry.get_mut().holders.retain(|holder| holder.0 != view);
+            entry.get_mut().holders.retain(|holder| holder.view != view);
             if entry.get().holders.is_empty() {
                 entry.remove();
             }
         }
     }
 
-    /// Notes that `view` has ended with its epoch. The votes stay for the view of the next one.
-    pub fn keep_for_successor(&mut self, attempt: Attempt, view: ViewId, now_us: u64) {
-        let state = self.get_mut(attempt);
-        state.holders.retain(|holder| holder.0 != view);
+    /// Notes that `view` has ended with its epoch. The votes, or the `outcome` that it knew, stay for the view of the next one.
+    pub fn keep_for_successor(
+        &mut self,
+        attempt: Attempt,
+        outcome: Option<AttemptOutcome>,
+        view: ViewId,
+        now_us: u64,
+    ) {
+        let state = self.get_or_insert(attempt, now_us);
+        state.holders.retain(|holder| holder.view != view);
         state.used_at_us = now_us;
+        // Another holder must learn an outcome through `Views::update_attempt`.
+        if state.holders.is_empty() {
+            state.outcome = state.outcome.or(outcome);
+        }
     }
 
     /// Runs at each tick.

@@ -34,12 +34,12 @@ impl Views {
         start_ms: u64,
     ) -> impl Iterator<Item = (RangeId, ExpiringKey)> {
         self.deadlines.range((start_ms, 0)..).map(|&(deadline_ms, id)| {
-            (self.views[id].range, ExpiringKey { deadline_ms, key: self.views[id].key.clone() })
+            (self.views[id].range, ExpiringKey { deadline_ms, key: self.views[id].copy_key() })
         })
     }
 
     /// Returns the latest known state of `key`, if it has a queue.
-    pub fn find_cursor_state(&self, range: RangeId, key: &[u8]) -> Option<&ReadResult> {
+    pub fn find_cursor_state(&self, range: RangeId, key: &[u8]) -> Option<ReadResult> {
         let queue = &self.views[self.find_view(range, key)?].queue;
         (!queue.get_positions().is_empty()).then(|| queue.get_cursor_state())
     }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use epochkv_consensus::NodeId;
 use epochkv_kv::{Attempt, AttemptStatus, Settle, ViewPosition, Vote};
 
-use super::attempts::{AttemptState, PartSet};
+use super::attempts::{AttemptState, Holder, PartSet};
 use super::key_view::QueuedPart;
 use super::receivers::{NodeList, find_members};
 use super::settlement::{is_serving, submit_settle};
@@ -115,15 +115,16 @@ impl Views {
         let Some(range) = range.filter(|range| range.data.queues.has_views) else { return };
         let view = self.find_view(range.data.id, &key).map(|id| &self.views[id]);
         if let Some((view, position)) =
-            view.and_then(|view| Some((view, view.queue.find_position(attempt)?)))
+            view.and_then(|view| Some((view, view.queue.find_position(attempt, 0)?)))
         {
-            if let Some(report) =
-                view.create_report(position).filter(|_| asker == attempt.origin_node)
+            if asker == attempt.origin_node
+                && let Some(report) =
+                    view.create_report(position, &view.queue.compute_evaluation(position))
             {
                 parts.context.send_transaction_message(asker, &TransactionMessage::Report(report));
             }
             let entry = view.queue.get_entry(position);
-            if let (Some(vote), None) = (entry.evaluation.vote, entry.entry.get_logged_outcome()) {
+            if let (Some(vote), None) = (entry.vote, entry.entry.get_logged_outcome()) {
                 let message = TransactionMessage::Vote { attempt, part_index, vote };
                 return parts.context.send_transaction_message(asker, &message);
             }
@@ -161,9 +162,8 @@ impl Views {
                 state.settled_parts.insert(part_index);
             }
             AttemptStatus::Missing => {
-                let is_coordinator = |&(id, position): &(ViewId, Option<ViewPosition>)| {
-                    position.is_some() && self.ranges[&self.views[id].range].is_coordinator
-                };
+                let is_coordinator =
+                    |holder: &Holder| holder.is_coordinator && holder.position.is_some();
                 if state.holders.iter().any(is_coordinator) {
                     parts.context.send_transaction_message(
                         source,

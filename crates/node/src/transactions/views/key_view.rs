@@ -5,11 +5,12 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use epochkv_consensus::RangeId;
 use epochkv_kv::{
-    Attempt, AttemptKnowledge, AttemptOutcome, CommandOutcome, DrainedEntry, EntryNumber,
-    PartHeader, QueueEntry, QueueView, ReadResult, ViewPosition, Vote, WriteResult,
+    Attempt, AttemptKnowledge, AttemptOutcome, CommandOutcome, DrainedEntries, EntryEvaluation,
+    EntryNumber, InlineKey, PartHeader, QueueEntry, QueueView, ReadResult, ViewPosition, Vote,
+    WriteResult,
 };
 
-use super::attempts::AttemptState;
+use super::attempts::{AttemptState, Holder};
 use super::receivers::NodeList;
 use super::settlement::{RetainedPart, Schedule};
 use super::waiters::Waiter;
@@ -44,8 +45,8 @@ pub(super) struct QueuedPart {
 }
 
 impl QueuedPart {
-    pub fn from_other_keys(key: &[u8], other_keys: &[Bytes]) -> Self {
-        let index = other_keys.partition_point(|other| &other[..] < key) as u8;
+    pub fn from_other_keys(key: &[u8], other_keys: &[impl AsRef<[u8]>]) -> Self {
+        let index = other_keys.partition_point(|other| other.as_ref() < key) as u8;
         Self { index, count: (other_keys.len() + 1) as u8, ..Self::default() }
     }
 }
@@ -53,7 +54,7 @@ impl QueuedPart {
 #[derive(Debug)]
 pub(super) struct KeyView {
     pub range: RangeId,
-    pub key: Bytes,
+    pub key: InlineKey,
     pub queue: QueueView<Option<QueuedPart>>,
     /// The requests that wait until the cursor has passed a position, in ascending order.
     pub waiters: VecDeque<(ViewPosition, Waiter)>,
@@ -62,12 +63,14 @@ pub(super) struct KeyView {
     pub schedule: Schedule,
     /// The deadline at the cursor, if the store does not have it yet.
     pub deadline_ms: Option<u64>,
+    /// The count of the voting parts whose outcome is unknown.
+    pub undecided_count: usize,
     /// Whether it is in [`Views::changed_views`].
     is_changed: bool,
 }
 
 impl KeyView {
-    pub fn new(range: RangeId, key: Bytes, state: ReadResult) -> Self {
+    pub fn new(range: RangeId, key: InlineKey, state: ReadResult) -> Self {
         let (waiters, retained, schedule) = Default::default();
         let queue = QueueView::new(state);
         Self {
@@ -78,8 +81,13 @@ impl KeyView {
             retained,
             schedule,
             deadline_ms: None,
+            undecided_count: 0,
             is_changed: false,
         }
+    }
+
+    pub fn copy_key(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.key)
     }
 
     pub fn restart_queue(&mut self, state: ReadResult) {
@@ -104,17 +112,24 @@ impl KeyView {
         header.expect("the entry is a part").other_keys
     }
 
-    /// Iterates over the attempts of the queued parts that vote, and of the retained outcomes.
-    pub fn iter_attempts(&self) -> impl Iterator<Item = Attempt> {
-        let queued =
-            self.queue.get_positions().filter_map(|position| self.find_voting_part(position));
-        queued.map(|(attempt, _)| attempt).chain(self.retained.iter().map(|part| part.attempt))
+    /// Iterates over the attempts of the queued parts that vote, and of the retained outcomes, each with its known outcome.
+    pub fn iter_attempts(&self) -> impl Iterator<Item = (Attempt, Option<AttemptOutcome>)> {
+        let queued = self.queue.get_positions().filter_map(|position| {
+            Some((
+                self.find_voting_part(position)?.0,
+                self.queue.get_entry(position).knowledge.find_outcome(),
+            ))
+        });
+        queued.chain(self.retained.iter().map(|part| (part.attempt, None)))
     }
 
-    /// Returns how far the evaluation of the entry at `position` has come, if that is a part with an attempt.
-    fn find_stage(&self, position: ViewPosition) -> Option<ReportStage> {
-        let entry = self.queue.get_entry(position);
-        let (part, evaluation) = (entry.data.as_ref()?, &entry.evaluation);
+    /// Returns how far the `evaluation` of the entry at `position` has come, if that is a part with an attempt.
+    fn find_stage(
+        &self,
+        position: ViewPosition,
+        evaluation: &EntryEvaluation,
+    ) -> Option<ReportStage> {
+        let part = self.queue.get_entry(position).data.as_ref()?;
         Some(match evaluation.vote {
             _ if evaluation.outcome.is_some() || evaluation.tentative_result.is_some() => {
                 ReportStage::Complete
@@ -126,9 +141,13 @@ impl KeyView {
     }
 
     /// Returns what the origin needs to know about the part at `position`, once there is anything.
-    pub fn create_report(&self, position: ViewPosition) -> Option<PartReport> {
+    pub fn create_report(
+        &self,
+        position: ViewPosition,
+        evaluation: &EntryEvaluation,
+    ) -> Option<PartReport> {
         let entry = self.queue.get_entry(position);
-        let (part, evaluation) = (entry.data.as_ref()?, &entry.evaluation);
+        let part = entry.data.as_ref()?;
         let find_result = || evaluation.outcome.clone().and_then(CommandOutcome::into_write_result);
         let status = match (evaluation.vote, &evaluation.tentative_result) {
             (None, _) => PartStatus::Evaluated(find_result().filter(|_| part.is_read_part)?),
@@ -142,7 +161,7 @@ impl KeyView {
             }
         };
         let part_id = if part.is_read_part {
-            PartId::Key(self.key.clone())
+            PartId::Key(self.copy_key())
         } else {
             PartId::Index(part.index)
         };
@@ -161,8 +180,13 @@ impl Views {
         }
     }
 
-    fn list_targets(&mut self, range: RangeId, keys: &[Bytes], parts: &NodeParts) -> NodeList {
-        let keys = keys.iter().map(|key| &key[..]);
+    fn list_targets(
+        &mut self,
+        range: RangeId,
+        keys: &[impl AsRef<[u8]>],
+        parts: &NodeParts,
+    ) -> NodeList {
+        let keys = keys.iter().map(AsRef::as_ref);
         self.get_range_mut(range).receivers.list_members(keys, parts.ranges, parts.context)
     }
 
@@ -174,7 +198,7 @@ impl Views {
         entry: QueueEntry,
         parts: &NodeParts,
     ) -> bool {
-        let part = entry.find_part_header().map(|header| QueuedPart {
+        let part = entry.borrow_part_header().map(|header| QueuedPart {
             is_read_part: header.is_read_part,
             returns_values: header.returns_values,
             targets: self.list_targets(self.views[id].range, &header.other_keys, parts),
@@ -184,11 +208,10 @@ impl Views {
         let (view, now_us) = (&mut self.views[id], parts.context.get_time_us());
         let position = view.queue.push_entry(number, entry, part);
         if let Some((attempt, &QueuedPart { count, .. })) = view.find_voting_part(position) {
-            self.attempts.get_or_insert(attempt, now_us).add_holder(
-                (id, Some(position)),
-                count,
-                now_us,
-            );
+            view.undecided_count += usize::from(outcome.is_none());
+            let is_coordinator = self.ranges[&view.range].is_coordinator;
+            let holder = Holder { view: id, position: Some(position), is_coordinator };
+            self.attempts.get_or_insert(attempt, now_us).add_holder(holder, count, now_us);
             self.update_attempt(attempt, |state| {
                 outcome.into_iter().for_each(|outcome| state.record_outcome(outcome))
             });
@@ -210,13 +233,18 @@ impl Views {
         if knowledge == AttemptKnowledge::Undecided {
             return;
         }
-        for &(id, position) in &state.holders {
-            let view = &mut self.views[id];
-            if position.is_some_and(|position| view.queue.set_knowledge(position, knowledge))
-                && !std::mem::replace(&mut view.is_changed, true)
+        for holder in &state.holders {
+            let view = &mut self.views[holder.view];
+            if holder.position.is_some_and(|position| view.queue.set_knowledge(position, knowledge))
             {
-                self.changed_views.push(id);
+                view.undecided_count -= usize::from(knowledge.find_outcome().is_some());
+                if !std::mem::replace(&mut view.is_changed, true) {
+                    self.changed_views.push(holder.view);
+                }
             }
+        }
+        if let Some(outcome) = knowledge.find_outcome() {
+            self.attempts.finish_voting(attempt, outcome);
         }
     }
 
@@ -244,17 +272,23 @@ impl Views {
         if !self.views.get(id).is_some_and(|view| view.is_changed) {
             return;
         }
-        while let Some(position) = self.views[id].queue.evaluate_next_entry() {
-            self.announce_part(id, position, parts.context);
+        while let Some((position, evaluation)) = self.views[id].queue.evaluate_next_entry() {
+            self.announce_part(id, position, &evaluation, parts.context);
         }
         self.views[id].is_changed = false;
         self.answer_waiters(id, parts);
     }
 
     /// Sends the vote and the report of the entry at `position`, as far as they are new.
-    fn announce_part(&mut self, id: ViewId, position: ViewPosition, context: &mut NodeContext) {
+    fn announce_part(
+        &mut self,
+        id: ViewId,
+        position: ViewPosition,
+        evaluation: &EntryEvaluation,
+        context: &mut NodeContext,
+    ) {
         let view = &mut self.views[id];
-        let Some(stage) = view.find_stage(position) else { return };
+        let Some(stage) = view.find_stage(position, evaluation) else { return };
         let part = view.get_part_mut(position);
         let previous_stage = part.stage;
         if stage <= previous_stage {
@@ -265,13 +299,13 @@ impl Views {
         let (attempt, range) = (entry.number.attempt, view.range);
         let receivers = &mut self.ranges.get_mut(&range).expect("a view has a range").receivers;
         if receivers.contains(attempt.origin_node, context)
-            && let Some(report) = view.create_report(position)
+            && let Some(report) = view.create_report(position, evaluation)
         {
             context
                 .send_transaction_message(attempt.origin_node, &TransactionMessage::Report(report));
         }
         if let (Some(part), Some(vote), ReportStage::Nothing) =
-            (&entry.data, entry.evaluation.vote, previous_stage)
+            (&entry.data, evaluation.vote, previous_stage)
         {
             let part_index = part.index;
             send_to_all(
@@ -292,7 +326,8 @@ impl Views {
                 let targets = self.list_targets(view.range, &view.list_other_keys(position), parts);
                 let part = self.views[id].get_part_mut(position);
                 (part.targets, part.stage) = (targets, ReportStage::Nothing);
-                self.announce_part(id, position, parts.context);
+                let evaluation = self.views[id].queue.compute_evaluation(position);
+                self.announce_part(id, position, &evaluation, parts.context);
             }
         }
     }
@@ -339,23 +374,31 @@ impl Views {
         send_to_all(&targets, &message, parts.context);
     }
 
-    /// Follows the log of the view's key, and tells the other keys that this one will not ask them for the `outcome`.
-    pub(super) fn record_logged_outcome(
+    /// Follows the log of the view's key, and tells the other keys that this one will not ask them for the `outcomes`.
+    pub(super) fn record_logged_outcomes(
         &mut self,
         id: ViewId,
-        attempt: Attempt,
-        outcome: AttemptOutcome,
+        outcomes: &[(Attempt, AttemptOutcome)],
         parts: &mut NodeParts,
     ) {
-        let view = &mut self.views[id];
-        let position = view.queue.find_position(attempt).expect("the view has each queued part");
-        view.queue.set_logged_outcome(position, outcome);
-        if let Some((_, &QueuedPart { index: part_index, ref targets, .. })) =
-            view.find_voting_part(position)
-        {
-            let message = TransactionMessage::Logged { attempt, part_index, outcome };
-            send_to_all(targets, &message, parts.context);
-            self.handle_logged_outcome(attempt, part_index, outcome);
+        let mut next_position = 0;
+        for &(attempt, outcome) in outcomes {
+            let view = &self.views[id];
+            let position = view
+                .queue
+                .find_position(attempt, next_position)
+                .expect("the view has each queued part");
+            next_position = position + 1;
+            if let Some((_, &QueuedPart { index: part_index, ref targets, .. })) =
+                view.find_voting_part(position)
+            {
+                let message = TransactionMessage::Logged { attempt, part_index, outcome };
+                send_to_all(targets, &message, parts.context);
+                if view.queue.get_entry(position).knowledge.find_outcome().is_none() {
+                    self.handle_logged_outcome(attempt, part_index, outcome);
+                }
+            }
+            self.views[id].queue.set_logged_outcome(position, outcome);
         }
         self.mark_changed(id);
     }
@@ -364,19 +407,21 @@ impl Views {
     pub(super) fn pop_entries(
         &mut self,
         id: ViewId,
-        drained: &[DrainedEntry],
+        drained: DrainedEntries,
         parts: &mut NodeParts,
     ) {
         self.update_view(id, parts);
-        for drained in drained {
-            let entry = self.views[id].queue.pop_entry(drained);
-            let Some(part) = entry.data.filter(|part| !part.is_read_part) else { continue };
-            let (attempt, now_us) = (entry.number.attempt, parts.context.get_time_us());
-            let is_void = entry.entry.get_logged_outcome() == Some(AttemptOutcome::Void);
-            if is_void || !self.retain_part(id, attempt, &part, now_us) {
-                self.attempts.remove_holder(attempt, id);
+        let KeyView { range, queue, retained, .. } = &mut self.views[id];
+        let is_coordinator = self.ranges[range].is_coordinator;
+        queue.pop_entries(drained, |entry| {
+            let Some(part) = entry.data.filter(|part| is_coordinator && !part.is_read_part) else {
+                return;
+            };
+            match entry.entry.get_logged_outcome() {
+                Some(AttemptOutcome::Void) => self.attempts.remove_holder(entry.number.attempt, id),
+                _ => retained.push(RetainedPart::new(entry.number.attempt, &part)),
             }
-        }
+        });
         self.mark_changed(id);
     }
 }

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use epochkv_consensus::{LogPosition, NodeId, RangeId, Release};
-use epochkv_kv::{Attempt, QueueEvent, ReadResult};
+use epochkv_kv::{Attempt, InlineKey, QueueEvent, ReadResult};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -47,7 +47,7 @@ type ViewId = usize;
 /// The views of one replica.
 #[derive(Debug, Default)]
 struct RangeViews {
-    keys: FxHashMap<Bytes, ViewId>,
+    keys: FxHashMap<InlineKey, ViewId>,
     /// The inputs that wait for the sync of a log position, and those behind them.
     held_inputs: VecDeque<(LogPosition, ViewInput)>,
     receivers: Receivers,
@@ -197,14 +197,11 @@ impl Views {
                 self.report_read(range, key, attempt, result, parts)
             }
             QueueEvent::OutcomesLogged(outcomes) => {
-                let id = self.get_view_id(range, key);
-                for (attempt, outcome) in outcomes {
-                    self.record_logged_outcome(id, attempt, outcome, parts);
-                }
+                self.record_logged_outcomes(self.get_view_id(range, key), &outcomes, parts)
             }
             QueueEvent::Drained(drained) => {
                 let id = self.get_view_id(range, key);
-                self.pop_entries(id, &drained, parts);
+                self.pop_entries(id, drained, parts);
                 self.update_deadline(id);
                 self.remove_view_if_idle(id, parts);
             }
@@ -223,7 +220,7 @@ impl Views {
             self.views[id].restart_queue(state);
             return id;
         }
-        let key = Bytes::copy_from_slice(key);
+        let key = InlineKey::from_slice(key);
         let id = self.views.insert(KeyView::new(range, key.clone(), state));
         self.get_range_mut(range).keys.insert(key, id);
         id
@@ -238,7 +235,7 @@ impl Views {
             let id = self.start_queue(range, &key, queue.state);
             for (attempt, retained) in retained {
                 let part = QueuedPart::from_other_keys(&key, &retained.other_keys);
-                self.retain_part(id, attempt, &part, parts.context.get_time_us());
+                self.restore_retained_part(id, attempt, &part, parts.context.get_time_us());
             }
             for (number, entry) in queue.entries {
                 self.push_entry(id, number, entry, parts);
@@ -267,8 +264,8 @@ impl Views {
         let view = self.views.remove(id);
         self.remove_deadline(id, view.deadline_ms);
         self.get_range_mut(view.range).keys.remove(&view.key);
-        for attempt in view.iter_attempts() {
-            self.attempts.keep_for_successor(attempt, id, parts.context.get_time_us());
+        for (attempt, outcome) in view.iter_attempts() {
+            self.attempts.keep_for_successor(attempt, outcome, id, parts.context.get_time_us());
         }
     }
 

@@ -4,6 +4,7 @@
 use epochkv_consensus::RangeId;
 use epochkv_kv::{Attempt, AttemptOutcome, Settle, ViewPosition};
 
+use super::attempts::Holder;
 use super::inquiries::{INQUIRY_DELAY_US, find_other_key};
 use super::key_view::QueuedPart;
 use super::{ViewId, Views};
@@ -36,6 +37,12 @@ pub(super) struct RetainedPart {
     count: u8,
     /// When this replica has last proposed to forget it, or 0.
     proposed_at_us: u64,
+}
+
+impl RetainedPart {
+    pub fn new(attempt: Attempt, &QueuedPart { index, count, .. }: &QueuedPart) -> Self {
+        Self { attempt, index, count, proposed_at_us: 0 }
+    }
 }
 
 /// The timers of one view.
@@ -92,23 +99,21 @@ impl Views {
         }
     }
 
-    /// Notes the retained outcome of a drained `part`. Returns whether this replica must forget it.
-    pub(super) fn retain_part(
+    /// Notes an outcome that the key has retained before the epoch, if this replica must forget it.
+    pub(super) fn restore_retained_part(
         &mut self,
         id: ViewId,
         attempt: Attempt,
         part: &QueuedPart,
         now_us: u64,
-    ) -> bool {
+    ) {
         let view = &mut self.views[id];
-        let is_coordinator = self.ranges[&view.range].is_coordinator;
-        if is_coordinator {
-            let &QueuedPart { index, count, .. } = part;
-            view.retained.push(RetainedPart { attempt, index, count, proposed_at_us: 0 });
-            self.attempts.get_or_insert(attempt, now_us).add_holder((id, None), count, now_us);
+        if self.ranges[&view.range].is_coordinator {
+            view.retained.push(RetainedPart::new(attempt, part));
+            let holder = Holder { view: id, position: None, is_coordinator: true };
+            self.attempts.get_or_insert(attempt, now_us).add_holder(holder, part.count, now_us);
             self.schedule_settle(id, now_us + SETTLE_INTERVAL_US);
         }
-        is_coordinator
     }
 
     /// Follows a `Settle` that has `forgotten` these attempts, which are in ascending order.
@@ -143,7 +148,9 @@ impl Views {
             view.queue.get_entry(position).knowledge.find_outcome().is_none()
                 && view.find_voting_part(position).is_some()
         };
-        let undecided = Vec::from_iter(view.queue.get_positions().filter(is_undecided));
+        let newest_first = view.queue.get_positions().rev().filter(is_undecided);
+        let mut undecided = Vec::from_iter(newest_first.take(view.undecided_count));
+        undecided.reverse();
         self.detect_stall(id, undecided.first().copied(), parts);
         if !undecided.is_empty() {
             self.ask_for_votes(id, &undecided, parts);
@@ -197,7 +204,7 @@ impl Views {
         if (was_stalled || stall.is_some())
             && let Some(range) = parts.ranges.find_mut(view.range)
         {
-            range.data.queues.set_stall(&view.key, stall);
+            range.data.queues.set_stall(&view.copy_key(), stall);
         }
     }
 

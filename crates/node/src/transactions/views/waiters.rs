@@ -61,13 +61,15 @@ impl Views {
             self.views[id].waiters.pop_front_if(|waiter| waiter.0 < cursor)
         {
             let view = &self.views[id];
-            let evaluation = &view.queue.get_entry(position).evaluation;
             let get_state =
-                || evaluation.state_after.clone().expect("the cursor has passed the entry");
+                || view.queue.find_state_after(position).expect("the cursor has passed the entry");
             match waiter {
                 Waiter::Write { request_number } => {
-                    let outcome =
-                        evaluation.outcome.clone().expect("a passed command has an outcome");
+                    let outcome = view
+                        .queue
+                        .compute_evaluation(position)
+                        .outcome
+                        .expect("a passed command has an outcome");
                     let NodeParts { requests, context, .. } = parts;
                     requests.finish_command(
                         request_number,
@@ -82,7 +84,7 @@ impl Views {
                 Waiter::Scan { scan_index } => self.add_scan_state(
                     view.range,
                     scan_index,
-                    (view.key.clone(), get_state()),
+                    (view.copy_key(), get_state()),
                     parts,
                 ),
             }
@@ -100,16 +102,16 @@ impl Views {
         let Some(Request::Scan(scan)) = parts.requests.find_request(request_number) else { return };
         let end = page.next_start.as_ref().or(scan.end.as_ref());
         let mut queued = Vec::from_iter(self.ranges[&range].keys.iter().filter(|&(key, &id)| {
-            *key >= scan.start
-                && end.is_none_or(|end| key < end)
+            key[..] >= scan.start
+                && end.is_none_or(|end| key[..] < end[..])
                 && !self.views[id].queue.get_positions().is_empty()
         }));
         queued.sort_unstable();
         // The page cannot have more entries, so it does not wait for more keys.
         if let Some(&(key, _)) = queued.get(scan.get_max_entry_count()) {
             queued.truncate(scan.get_max_entry_count());
-            page.entries.retain(|entry| entry.key < key);
-            page.next_start = Some(key.clone());
+            page.entries.retain(|entry| entry.key < key[..]);
+            page.next_start = Some(Bytes::copy_from_slice(key));
         }
         let ids = Vec::from_iter(queued.into_iter().map(|(_, &id)| id));
         let waiting =
