@@ -8,7 +8,8 @@ A model that wrote none of the six changes did this review. An API outage took 2
 |---|---|---|
 | Payload tag 5 treated a symptom. The retry of seed 1496 had been sent to the next leader before the closing that removed its record. | With the tag deleted, seed 1496 of `late-commands` fails, and passes once such a retry waits for the closing. | Fixed, also on reopened keys. The script gives 4 for 2 without the fix. Its first form had a future cutoff, so no retry was early; that form was landed failing, and replaced. |
 | An unrecorded move, or a move of the configuration log, with a rollback of one current and one former member | Two scripts end in `Divergence`. | Fixed from version 5: the sealer asks the move's targets. Waiting for an operator instead would have stalled every moving range after a power loss. |
-| An import missed a rollback within its block | The receipts of the block's start survive it. | It repeats the block after a restart of its endpoint. Rereading every record would double the cost, and a rollback can follow that too. |
+| An import missed a rollback within its block | The receipts of the block's start survive it. | It repeats the block after a restart of its endpoint. Rereading every record would double the cost, and a rollback can follow that too. The test fails without the repetition. |
+| One receipt stood for the parts of a fresh split | The earlier review's count; not reproduced here | Receipts follow the recorded ranges. **Its test also passes without this change**, because the client's directory catches up within that test's block. |
 | The fence hid the mutant `late-attempt-executes-after-a-removal` | It refuses the late attempt first. | Two scripts now reopen the key, and give 2 for 1 with the mutant. |
 | `announce_lost_members` had no test | No quorum of this release uses it, and it let a sealer of 0.3.0 use the weaker one. | Deleted |
 
@@ -52,5 +53,8 @@ Each ran once, with three nodes.
 | Eight dropped upgrade tests | Judged only from the author's list: five asserted faults of old executables, and three restored into clusters below version 4, which this release cannot run. |
 
 ## Not done
+
+The mutant `log-continues-before-its-replayed-end` still survives. Two scripts of up to 4,000 starts with faulty reads did not catch it, and were dropped. By reading, `synced-position` makes a wrong bit in
+an acknowledged frame damage for `Log::open` too, so the mutant differs only for a later frame. Why the seeds caught it at 0.3.0 was not established.
 
 No regression test covers the refusal of a mixed `cluster init`. The wait for a move's targets has no model check and no process test. Upgrades were not tried with large data, reboots or old clients.
