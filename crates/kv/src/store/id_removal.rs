@@ -347,9 +347,10 @@ impl Store {
     /// removal only raised `complete_since_s`, so it shows if nothing else can have done that.
     pub fn has_untraced_removal(&self) -> bool {
         let state = &self.keys.purge_state;
-        // A purge raises it to at most `purged_before_s`, and raises the version floor.
-        let may_be_purge =
-            state.complete_since_s <= state.purged_before_s && state.version_floor > 0;
+        // A purge raises it to at most `purged_before_s`, and raises a floor. The tombstone of a part that has not changed
+        // its key has version 0, and raises only the timestamp floor.
+        let has_purged = state.version_floor > 0 || state.timestamp_floor.is_some();
+        let may_be_purge = state.complete_since_s <= state.purged_before_s && has_purged;
         let has_no_other_cause =
             state.complete_since_s > 0 && !may_be_purge && !self.requests.retention.has_reopened();
         (has_no_other_cause || state.complete_since_s == UNTRACED_REMOVAL_S)

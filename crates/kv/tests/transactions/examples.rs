@@ -194,3 +194,14 @@ fn part_keeps_its_first_outcome() {
     }
     assert_eq!(store.get(b"a").value, Some("3".into()));
 }
+
+#[test]
+fn purge_of_a_key_that_only_a_void_part_has_used_is_no_removal_of_request_ids() {
+    let mut store = Store::default();
+    apply_part(&mut store, 1, create_add(1));
+    let outcomes = vec![(create_attempt(1, 0), AttemptOutcome::Void)];
+    apply_item(&mut store, LogItem::Settle(Settle { outcomes, drains: true, ..Settle::default() }));
+    store.purge_tombstones(2000, 2000);
+    assert_eq!(store.find_key_timestamp(b"unused"), Some(create_attempt(1, 0)));
+    assert!(!store.has_incomplete_trace());
+}
