@@ -20,6 +20,8 @@ use crate::{CheckOptions, Value, Violation, ViolationKind};
 
 /// The steps that are charged for a visited state, so that the step limit also bounds the memory.
 const STEPS_PER_STATE: usize = 16;
+/// The most operations that a violation shows.
+const EXPLAINED_NODE_COUNT: usize = 6;
 
 /// A transaction or a single-key operation.
 struct Node<'a> {
@@ -44,6 +46,8 @@ struct Key {
     invocations: BTreeSet<(i64, usize)>,
     /// Only of the nodes that have certainly executed.
     completions: BTreeSet<(i64, usize)>,
+    /// The times by which the other nodes have executed, if they ever do.
+    uncertain_completions: BTreeSet<(i64, usize)>,
     /// The times of exact results.
     observations: BTreeSet<(i64, usize)>,
     /// The versions that exact results have seen.
@@ -163,6 +167,10 @@ impl<'a> Search<'a> {
             toggle_entry(&mut key.invocations, Some((header.invoked_us, index)));
             toggle_entry(&mut key.completions, completion);
             toggle_entry(
+                &mut key.uncertain_completions,
+                completion.is_none().then_some((header.completed_us, index)),
+            );
+            toggle_entry(
                 &mut key.write_completions,
                 completion.filter(|_| summary.is_effect_certain),
             );
@@ -197,18 +205,22 @@ impl<'a> Search<'a> {
         let mut visited = FxHashSet::default();
         // Each applied move, with its untried alternatives.
         let mut path: Vec<(Move, std::vec::IntoIter<Move>)> = Vec::new();
-        let mut furthest = (i64::MIN, 0);
+        // The length of the longest order so far, and the first nodes that it lacks.
+        let mut furthest = (0, Vec::new());
         while let Some(&first) = self.completions.first() {
-            furthest = furthest.max(first);
+            if path.len() >= furthest.0 {
+                let remaining = self.completions.iter().take(EXPLAINED_NODE_COUNT);
+                furthest = (path.len() + 1, remaining.map(|entry| entry.1).collect());
+            }
             self.step_count += STEPS_PER_STATE;
             if self.step_count > step_limit {
                 let explanation = format!(
-                    "the search for a serial order exceeded {step_limit} steps before this operation"
+                    "the search for a serial order exceeded {step_limit} steps before these operations"
                 );
                 return Err(self.create_violation(
                     ViolationKind::Undecided,
                     &explanation,
-                    furthest.1,
+                    &furthest.1,
                 ));
             }
             let is_new = visited.insert(self.fingerprint);
@@ -218,11 +230,11 @@ impl<'a> Search<'a> {
                     break next_move;
                 }
                 let Some((mut last_move, alternatives)) = path.pop() else {
-                    let explanation = "no permitted serial order gives the results up to the completion of this operation";
+                    let explanation = "no permitted serial order gives all results; the longest one lacks these operations first";
                     return Err(self.create_violation(
                         ViolationKind::Serializability,
                         explanation,
-                        furthest.1,
+                        &furthest.1,
                     ));
                 };
                 self.toggle_move(&mut last_move);
@@ -285,9 +297,12 @@ impl<'a> Search<'a> {
         node.header.is_certain()
             && node.parts.iter().zip(&next_move.prefixes).all(
                 |((key_index, _, summary), prefix)| {
+                    let key = &self.keys[*key_index];
+                    let excluded = (key.prefix.last_invoked_us, 0)..(prefix.last_invoked_us, 0);
                     summary.effect == Effect::Unchanged
+                        && key.uncertain_completions.range(excluded).next().is_none()
                         && prefix.state.is_some()
-                        && prefix.state == self.keys[*key_index].prefix.state
+                        && prefix.state == key.prefix.state
                         && (summary.version_before.is_some_and(|version| {
                             prefix.state.is_some_and(|state| state.min_version == version)
                         }) || (is_early && node.header.snapshot_id.is_none()))
@@ -331,11 +346,11 @@ impl<'a> Search<'a> {
         &self,
         kind: ViolationKind,
         explanation: &str,
-        node_index: usize,
+        node_indexes: &[usize],
     ) -> Violation {
-        let parts = &self.nodes[node_index].parts;
-        let lines = parts.iter().map(|(_, part, _)| part);
-        Violation::from_lines(parts[0].1.get_key(), kind, explanation, lines)
+        let parts = node_indexes.iter().flat_map(|&index| &self.nodes[index].parts);
+        let key = self.nodes[node_indexes[0]].parts[0].1.get_key();
+        Violation::from_lines(key, kind, explanation, parts.map(|(_, part, _)| part))
     }
 }
 

@@ -143,6 +143,21 @@ fn only_a_strict_search_orders_transactions_without_a_common_key() {
 }
 
 #[test]
+fn a_later_read_does_not_exclude_a_transaction_whose_id_has_expired() {
+    let steps = [create_write(b"x", 5), create_step(b"y", GET)];
+    let mut events = vec![
+        Transaction { request_id: Some(1), ..create_event([10, 20], Unknown, &steps) },
+        Transaction { request_id: Some(1), ..create_event([50, 60], IdExpired, &steps) },
+        create_event([70, 80], Applied, &[create_read(b"y", 10, 1)]),
+        create_event([90, 95], Applied, &[create_read(b"x", 5, 2)]),
+    ];
+    assert_verdict(&events, None);
+    events.push(create_event([70, 80], Applied, &[create_read(b"x", 10, 1)]));
+    let [_, search] = check_with_both_methods(&create_history(&events), CheckOptions::default());
+    assert!(!search.is_ok());
+}
+
+#[test]
 fn write_skew_and_a_double_create_are_found_without_versions() {
     let create_guarded = |checked, written| {
         create_event(
