@@ -312,6 +312,7 @@ impl Simulation {
         self.redirect_request(&mut request);
         if let Request::Write(command) = &request
             && self.scenario.batch_probability > 0.0
+            && !self.clients.workload.transaction_keys.is_hold_key(&command.key)
             && self.random.draw_bool(self.scenario.batch_probability)
         {
             let batch = self.draw_batch(command.clone(), wall_ms, may_expire);

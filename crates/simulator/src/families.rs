@@ -40,19 +40,14 @@ pub enum Family {
     /// The default scenarios, each with an upgrade from cluster version 4 on the state of version 1 or 2.
     OldestUpgrade,
     /// The default scenarios, shortened, with transactions.
-    #[value(hide = true)]
     Transactions,
     /// Transactions under the faults of the other families.
-    #[value(hide = true)]
     TransactionFaults,
     /// Transactions whose origin, parts, votes and outcomes are lost.
-    #[value(hide = true)]
     TransactionRecovery,
     /// Transactions in timestamp order without faults, which must be strictly serializable.
-    #[value(hide = true)]
     TransactionOrder,
     /// Holds and keys with deadlines, in the scenarios of the four families of transactions.
-    #[value(hide = true)]
     Holds,
 }
 

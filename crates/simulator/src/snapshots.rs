@@ -217,6 +217,8 @@ impl Simulation {
             items.extend(store.iter_backup_items().filter(|item| keys.contains(&item.key)));
         }
         self.backups.check_whole_transactions(&items, &(&KeyInterval::default()).into())?;
+        // The backup of the restored cluster has only the clients' keys.
+        items.retain(|item| self.clients.workload.iter_all_keys().any(|key| *key == item.key));
         self.backups.finished = Some(items);
         let now_us = self.get_time_us();
         let entries = self.clients.workload.iter_all_keys().map(|key| {

@@ -50,10 +50,6 @@ fn fixed_seeds_pass_and_reach_the_rare_branches() {
 #[test]
 fn first_seeds_of_each_family_pass() {
     for &family in Family::value_variants().iter().filter(|&&family| family != Family::Default) {
-        // The node refuses transactions so far.
-        if family.to_possible_value().is_some_and(|value| value.is_hide_set()) {
-            continue;
-        }
         for seed in 0..10 {
             let report = run_scenario(Scenario::from_family(family, seed), false);
             assert_eq!(report.failure, None, "seed {seed} of {family:?}");

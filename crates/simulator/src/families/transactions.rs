@@ -94,8 +94,11 @@ impl Scenario {
             8 => Self::draw_transactions_in_family(seed, random),
             _ => Self::draw_transaction_order(seed, random),
         };
-        // A large skew leaves nothing of a short lifetime to check.
-        scenario.max_skew_ms = scenario.max_skew_ms.min(random.choose_item(&[5, 5, 900]));
+        // A large skew or drift leaves nothing of a short lifetime to check.
+        if random.draw_bool(0.7) {
+            scenario.max_skew_ms = scenario.max_skew_ms.min(5);
+            scenario.max_drift_ppm = scenario.max_drift_ppm.min(2_000);
+        }
         let other_count = scenario.transactions.len();
         scenario.transactions.push(TransactionKind::Restock);
         for kind in [TransactionKind::Hold, TransactionKind::ExpiringWrite] {

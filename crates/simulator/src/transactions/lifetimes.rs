@@ -15,6 +15,8 @@ use crate::clients::ClientEvent;
 use crate::simulation::{Event, Simulation};
 
 const TTL_MS: RangeInclusive<u64> = 100..=3_000;
+/// A node extrapolates the wall clocks of its peers with its monotonic clock, from readings up to this old.
+const MAX_READING_AGE_S: u64 = 5;
 
 /// By hold ID, the status that names the first known ending.
 #[derive(Default)]
@@ -152,6 +154,9 @@ impl Simulation {
             return 0;
         }
         let fast_clock_us = ttl_us * 1_000_000 / (1_000_000 + self.scenario.max_drift_ppm);
-        fast_clock_us.min(ttl_us.saturating_sub(2_000 * self.scenario.max_skew_ms))
+        let drift_us = MAX_READING_AGE_S * self.scenario.max_drift_ppm;
+        let wall_error_us = 1_000 * self.scenario.max_skew_ms + drift_us;
+        // The node that sets the deadline may be behind, and the one that expires it ahead.
+        fast_clock_us.min(ttl_us.saturating_sub(2 * wall_error_us))
     }
 }

@@ -94,7 +94,7 @@ pub(super) fn check_result_form(
     let is_valid = result.operations.len() == expected_count
         && pairs.all(|(item, result)| match result {
             OperationResult::Exact(_) => true,
-            OperationResult::Unreported if may_expire || item.key == REMOVAL_LEG => true,
+            _ if may_expire || item.key == REMOVAL_LEG => true,
             OperationResult::Status(_) if may_omit_values && item.operation.returns_value() => true,
             OperationResult::Status(_) => !transaction.has_exact_results(),
             OperationResult::Unreported => !transaction.has_exact_results() && !item.is_required,

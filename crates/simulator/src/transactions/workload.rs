@@ -153,7 +153,10 @@ impl Simulation {
             TransactionKind::Mixed => self.draw_mixed_operations(wall_ms),
             TransactionKind::OneKey => {
                 let mut operations = self.draw_mixed_operations(wall_ms);
-                let key = operations[0].key.clone();
+                let workload = &self.clients.workload;
+                let key =
+                    self.random.choose_item(&[&workload.keys, &workload.transaction_keys.legs]);
+                let key = self.random.choose_item(key);
                 operations.iter_mut().for_each(|operation| operation.key = key.clone());
                 operations
             }
