@@ -14,7 +14,7 @@ use crate::backup::{Snapshot, SnapshotScope, connect_all_nodes, find_cluster_ver
 use crate::format::Format;
 use crate::load::connect_bulk_client;
 use crate::temporary_copy::PageBuffer;
-use crate::{Error, MAX_MERGED_PART_COUNT, ProgressReporter, Result};
+use crate::{Error, MAX_DECODED_RANGE_COUNT, ProgressReporter, Result};
 
 const MAX_CONCURRENT_SCAN_COUNT: usize = 128;
 const MAX_BUFFER_BYTES: usize = 4 << 20;
@@ -78,7 +78,8 @@ async fn export_snapshot(
     };
     // Only CSV has a header that depends on them.
     let mut has_lifetimes = false;
-    for indexes in indexes.chunks(MAX_MERGED_PART_COUNT).filter(|_| options.format == Format::Csv) {
+    for indexes in indexes.chunks(MAX_DECODED_RANGE_COUNT).filter(|_| options.format == Format::Csv)
+    {
         has_lifetimes = has_lifetimes
             || indexes.par_iter().map(has_deadline).collect::<Result<Vec<_>>>()?.contains(&true);
     }
@@ -90,7 +91,7 @@ async fn export_snapshot(
     };
     output.write_all(&options.format.format_header(has_lifetimes)).map_err(Error::Output)?;
     let (mut record_count, part_count) = (0, snapshot.get_part_count());
-    for indexes in indexes.chunks(MAX_MERGED_PART_COUNT) {
+    for indexes in indexes.chunks(MAX_DECODED_RANGE_COUNT) {
         for (text, count) in indexes.par_iter().map(format_part).collect::<Result<Vec<_>>>()? {
             output.write_all(&text).map_err(Error::Output)?;
             record_count += count;

@@ -42,4 +42,4 @@ impl ProgressReporter for NoProgress {
 }
 
 /// The most ranges whose records are in memory at a time, each on its own thread.
-const MAX_MERGED_PART_COUNT: usize = 8;
+const MAX_DECODED_RANGE_COUNT: usize = 8;

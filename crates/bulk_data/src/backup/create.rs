@@ -62,7 +62,7 @@ fn write_final_files(
         writer.finish_file()
     };
     let mut ranges = Vec::new();
-    for indexes in Vec::from_iter(0..parts.len()).chunks(crate::MAX_MERGED_PART_COUNT) {
+    for indexes in Vec::from_iter(0..parts.len()).chunks(crate::MAX_DECODED_RANGE_COUNT) {
         let entries = indexes.par_iter().map(|&index| finish_part(index));
         ranges.extend(entries.collect::<Result<Vec<_>>>()?);
         progress.report_progress("writing files", ranges.len() as u64, parts.len() as u64);

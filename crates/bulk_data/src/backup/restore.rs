@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use epochkv_api::{ClusterVersion, format_count};
 use epochkv_client::{AdminClient, Command, ReadResult, WriteResult, WriteStatus};
 use epochkv_kv::{BackupItem, RestoredRecord, get_request_expiry_s, normalize_request_id};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use super::create::connect_all_nodes;
@@ -14,7 +15,7 @@ use super::target::{Target, check_cluster_version};
 use super::verification::{create_conflict_error, verify_restore};
 use super::{BackupGaps, BackupSummary};
 use crate::load::{KeySample, LoadObserver, connect_load_clients, split_ranges, write_commands};
-use crate::{Error, ProgressReporter, Result};
+use crate::{Error, MAX_DECODED_RANGE_COUNT, ProgressReporter, Result};
 
 /// The operator's decisions about the [`BackupGaps`] of a backup.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,9 +69,16 @@ pub(super) fn visit_items(
     progress: &dyn ProgressReporter,
     mut visit: impl FnMut(&BackupItem) -> Result<()>,
 ) -> Result<()> {
-    for (entry, checked_count) in manifest.ranges.iter().zip(1..) {
-        read_items(directory, entry)?.iter().try_for_each(&mut visit)?;
-        progress.report_progress("checking files", checked_count, manifest.ranges.len() as u64);
+    let mut checked_count = 0;
+    for entries in manifest.ranges.chunks(MAX_DECODED_RANGE_COUNT) {
+        let files: Vec<_> = entries.par_iter().map(|entry| read_items(directory, entry)).collect();
+        for items in files {
+            let items = items?;
+            items.iter().try_for_each(&mut visit)?;
+            rayon::spawn(|| drop(items));
+            checked_count += 1;
+            progress.report_progress("checking files", checked_count, manifest.ranges.len() as u64);
+        }
     }
     Ok(())
 }
