@@ -38,11 +38,13 @@ pub async fn export_records(
     output: &mut impl Write,
     progress: &dyn ProgressReporter,
 ) -> Result<u64> {
-    if !options.omits_snapshot && supports_transactions(admin).await? {
+    let needs_snapshot =
+        !options.omits_snapshot && options.interval.ends_after(&options.interval.start);
+    if needs_snapshot && supports_transactions(admin).await? {
         return export_snapshot(admin, options, output, progress).await;
     }
     let record_count = export_scans(admin, options, output, progress).await?;
-    if !options.omits_snapshot && supports_transactions(admin).await? {
+    if needs_snapshot && supports_transactions(admin).await? {
         return Err(Error::Precondition(
             "the cluster has reached version 5 during the export, which may therefore split transactions; repeat it".into(),
         ));
@@ -64,7 +66,11 @@ async fn export_snapshot(
 ) -> Result<u64> {
     let admin = connect_all_nodes(admin, admin.get_cluster_id().await?).await?;
     let scope = SnapshotScope::Keys(&options.interval);
-    let snapshot = Snapshot::read_cluster(&admin, scope, progress).await?;
+    let snapshot = Snapshot::read_cluster(&admin, scope, progress).await.inspect_err(|error| {
+        if matches!(error, Error::Client(error) if error.is_retryable()) {
+            progress.report_notice("a snapshot calls the nodes at their advertised addresses; --no-snapshot needs only one endpoint");
+        }
+    })?;
     let read_present_keys = |index: usize| -> Result<Vec<_>> {
         let states = snapshot.read_part(index)?.into_iter().filter_map(|item| {
             let ReadResult { value, lifetime, .. } = item.record.find_key_state()?;

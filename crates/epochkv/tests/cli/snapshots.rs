@@ -236,6 +236,7 @@ async fn export_shows_deadlines_and_holds_and_import_refuses_them() {
     runner.run_line("hold create hold leg 1 --ttl 1h", 0);
     runner.run_line("put session x --ttl 1h", 0);
     assert_eq!(runner.run_line("export --prefix leg", 0).get_text(), "key,value,encoding\nleg,9,");
+    assert_eq!(read_export(&runner, "--start leg --end leg").len(), 0);
     for (name, line_number) in [("all.csv", 2), ("all.jsonl", 1)] {
         runner.run_line(format!("export --output {name}"), 0);
         let text = std::fs::read_to_string(runner.get_path(name)).unwrap();
