@@ -83,7 +83,7 @@ impl Transactions {
                 parts,
             ),
             TransactionMessage::ArrivalDelay { delay_us } => {
-                self.origin.handle_arrival_delay(source, delay_us)
+                self.origin.handle_arrival_delay(source, delay_us, parts.context.get_time_us())
             }
             TransactionMessage::QueryProposers { key } => {
                 proposer::answer_proposer_query(source, key, parts)

@@ -18,25 +18,42 @@ const MARGIN_US: u32 = 2_000;
 const SAMPLE_COUNT: usize = 16;
 /// The longest reports that are ignored, so that one pause of a node does not delay every later transaction.
 const OUTLIER_COUNT: usize = 2;
+/// How long a report may raise the lead above the estimate. An overload must not outlast itself at a rarely used origin.
+const SAMPLE_LIFETIME_US: u64 = 2_000_000;
 
 #[derive(Debug)]
 struct ArrivalDelays {
-    /// Newest first.
-    samples_us: [u32; SAMPLE_COUNT],
+    /// The expiry time and the delay of each report, newest first.
+    samples_us: [(u64, u32); SAMPLE_COUNT],
     lead_us: u32,
+    /// When `lead_us` must be computed again.
+    expires_at_us: u64,
+}
+
+impl Default for ArrivalDelays {
+    fn default() -> Self {
+        Self { samples_us: [(0, MAX_LEAD_US); SAMPLE_COUNT], lead_us: 0, expires_at_us: 0 }
+    }
 }
 
 impl ArrivalDelays {
-    fn new(delay_us: u32) -> Self {
-        Self { samples_us: [delay_us; SAMPLE_COUNT], lead_us: delay_us + MARGIN_US }
+    fn record_delay(&mut self, delay_us: u32, now_us: u64) {
+        self.samples_us.rotate_right(1);
+        self.samples_us[0] = (now_us + SAMPLE_LIFETIME_US, delay_us.min(MAX_LEAD_US));
+        self.expires_at_us = 0;
     }
 
-    fn record_delay(&mut self, delay_us: u32) {
-        self.samples_us.rotate_right(1);
-        self.samples_us[0] = delay_us.min(MAX_LEAD_US);
-        let mut sorted_us = self.samples_us;
-        sorted_us.sort_unstable();
-        self.lead_us = sorted_us[SAMPLE_COUNT - 1 - OUTLIER_COUNT] + MARGIN_US;
+    fn get_lead_us(&mut self, estimate_delay_us: impl FnOnce() -> u32, now_us: u64) -> u32 {
+        if now_us >= self.expires_at_us {
+            let estimate_us = estimate_delay_us();
+            let mut delays_us = self.samples_us.map(|(expires_at_us, delay_us)| {
+                if now_us < expires_at_us { delay_us } else { delay_us.min(estimate_us) }
+            });
+            delays_us.sort_unstable();
+            self.lead_us = delays_us[SAMPLE_COUNT - 1 - OUTLIER_COUNT] + MARGIN_US;
+            self.expires_at_us = now_us + SAMPLE_LIFETIME_US / 4;
+        }
+        self.lead_us
     }
 }
 
@@ -46,17 +63,12 @@ pub(super) struct LeadTable(FxHashMap<NodeId, ArrivalDelays>);
 
 impl LeadTable {
     pub fn get_lead_us(&mut self, proposer: NodeId, context: &NodeContext) -> u32 {
-        let delays = self
-            .0
-            .entry(proposer)
-            .or_insert_with(|| ArrivalDelays::new(estimate_delay_us(proposer, context)));
-        delays.lead_us
+        let delays = self.0.entry(proposer).or_default();
+        delays.get_lead_us(|| estimate_delay_us(proposer, context), context.get_time_us())
     }
 
-    pub fn record_delay(&mut self, proposer: NodeId, delay_us: u32) {
-        if let Some(delays) = self.0.get_mut(&proposer) {
-            delays.record_delay(delay_us);
-        }
+    pub fn record_delay(&mut self, proposer: NodeId, delay_us: u32, now_us: u64) {
+        self.0.entry(proposer).or_default().record_delay(delay_us, now_us);
     }
 }
 
@@ -76,14 +88,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lead_ignores_single_pauses_and_follows_a_lasting_delay() {
-        let mut delays = ArrivalDelays::new(INITIAL_DELAY_US);
-        let mut record_delays = |count: usize, delay_us| {
-            (0..count).for_each(|_| delays.record_delay(delay_us));
-            delays.lead_us - MARGIN_US
+    fn lead_ignores_single_pauses_and_follows_a_lasting_delay_until_it_is_outdated() {
+        let mut delays = ArrivalDelays::default();
+        let mut record_delays = |count: usize, delay_us, now_us| {
+            (0..count).for_each(|_| delays.record_delay(delay_us, now_us));
+            delays.get_lead_us(|| INITIAL_DELAY_US, now_us) - MARGIN_US
         };
-        assert_eq!(record_delays(OUTLIER_COUNT, 40_000), INITIAL_DELAY_US);
-        assert_eq!(record_delays(1, 40_000), 40_000);
-        assert_eq!(record_delays(SAMPLE_COUNT - OUTLIER_COUNT, 500), 500);
+        assert_eq!(record_delays(OUTLIER_COUNT, 40_000, 1), INITIAL_DELAY_US);
+        assert_eq!(record_delays(1, 40_000, 1), 40_000);
+        assert_eq!(record_delays(0, 0, 1 + SAMPLE_LIFETIME_US), INITIAL_DELAY_US);
+        assert_eq!(record_delays(SAMPLE_COUNT - OUTLIER_COUNT, 500, 1 + SAMPLE_LIFETIME_US), 500);
     }
 }

@@ -248,8 +248,8 @@ impl Origin {
         self.ready.extend(self.proposers.record_proposers(key, nodes, parts));
     }
 
-    pub fn handle_arrival_delay(&mut self, proposer: NodeId, delay_us: u32) {
-        self.leads.record_delay(proposer, delay_us);
+    pub fn handle_arrival_delay(&mut self, proposer: NodeId, delay_us: u32, now_us: u64) {
+        self.leads.record_delay(proposer, delay_us, now_us);
     }
 }
 
