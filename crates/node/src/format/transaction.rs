@@ -40,7 +40,7 @@ pub(crate) enum TransactionMessage {
     Submit(PartSubmission),
     /// To the origin: the part will never be proposed.
     Refusal { attempt: Attempt, part_index: u16, refusal: PartRefusal },
-    /// To an origin: the longest time from the stamping of its parts to their arrival, since the last such message.
+    /// To an origin: the shortest lead with which all its parts since the last such message would have been in time.
     ArrivalDelay { delay_us: u32 },
     /// From an origin: answer with `Proposers` if the range of `key` takes parts.
     QueryProposers { key: Bytes },

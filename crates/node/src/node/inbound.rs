@@ -165,7 +165,7 @@ impl Node {
         if arrival.has_reset {
             self.handle_link_reset(sender);
         }
-        self.release_parts();
+        self.release_parts(false);
         if !arrival.is_in_order {
             return Ok(());
         }

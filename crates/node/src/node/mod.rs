@@ -168,9 +168,9 @@ impl Node {
         (transactions, NodeParts { ranges, requests, context })
     }
 
-    fn release_parts(&mut self) {
+    fn release_parts(&mut self, is_flush: bool) {
         let (transactions, mut parts) = self.borrow_transactions();
-        transactions.release_parts(&mut parts);
+        transactions.release_parts(is_flush, &mut parts);
     }
 
     /// Returns the state of expiry and holds, with the parts that it uses.
@@ -196,7 +196,7 @@ impl Node {
             self.context.links.discount_own_pause(elapsed_us - TICK_US, now.monotonic_us);
         }
         self.context.advance_time(elapsed_us, now.wall_ms);
-        self.release_parts();
+        self.release_parts(false);
     }
 
     /// Takes the measurements of the cycle that has just ended.
@@ -288,7 +288,7 @@ impl Node {
     fn run_polls(&mut self) {
         self.has_new_sync = false;
         self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
-        self.release_parts();
+        self.release_parts(true);
         self.detect_failures();
         if self.context.get_time_us() >= self.next_tick_us {
             self.run_tick();

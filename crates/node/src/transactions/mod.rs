@@ -117,8 +117,8 @@ impl Transactions {
     /// Proposes the held parts that are due. It must follow each advance of the protocol clock, because the promise and the
     /// stamps of other commands stay behind until then.
     #[inline]
-    pub fn release_parts(&mut self, parts: &mut NodeParts) {
-        self.proposer.release_parts(parts);
+    pub fn release_parts(&mut self, is_flush: bool, parts: &mut NodeParts) {
+        self.proposer.release_parts(is_flush, parts);
     }
 
     /// Handles the failure of `node`, or the loss of messages from and to it.

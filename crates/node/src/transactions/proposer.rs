@@ -2,6 +2,9 @@
 //!
 //! While a part is held, the node promises nothing at or above its stamp. A part is proposed at most once, and a refused
 //! one never, so its origin may treat the attempt as void.
+//!
+//! While the node gets parts, its promise also stays at the last flush until the next one has read its input. So a part is
+//! late only if it has missed a flush, and the lead need not cover the pause between two cycles.
 
 use std::collections::BTreeMap;
 
@@ -19,13 +22,25 @@ use crate::range::{Range, RangeTable};
 use crate::requests::refuse_large_result;
 use crate::state_machine::PART_REQUEST_NUMBER;
 
+/// The longest time by which the promise lags behind the clock between two flushes.
+const MAX_LAG_US: u64 = 16_000;
+/// The lag is at most this share of the longest round trip. Other commands get their stamps from the promise, and strict
+/// serializability needs those to be less than a commit behind.
+const LAGS_PER_ROUND_TRIP: u64 = 16;
+/// How long after its last part a node lets its promise lag.
+const ACTIVE_DURATION_US: u64 = 60_000_000;
+
 #[derive(Debug, Default)]
 pub(super) struct Proposer {
     /// By attempt and part index.
     held: BTreeMap<(Attempt, u16), PartSubmission>,
     held_bytes: usize,
-    /// For each origin, the longest time from the stamping of a part to its arrival since the last tick.
+    /// For each origin, the shortest lead with which all its parts since the last tick would have been in time.
     arrival_delays_us: FxHashMap<NodeId, u32>,
+    /// The clock reading up to which the parts are released. `None` on a node that gets none.
+    released_until: Option<Timestamp>,
+    lag_us: u64,
+    active_until_us: u64,
 }
 
 impl Proposer {
@@ -50,11 +65,13 @@ impl Proposer {
         // An origin behind a relay may have a clock that this node has not followed yet.
         let stamped_at = attempt.stamp.0.saturating_sub(submission.lead_us.min(MAX_LEAD_US).into());
         context.links.advance_clock(Timestamp(stamped_at), now_us);
-        let delay_us = context.links.get_clock(now_us).0 - stamped_at;
+        let delay_us = context.links.get_promise(now_us).0.saturating_sub(stamped_at);
         let max_delay_us = self.arrival_delays_us.entry(attempt.origin_node).or_default();
         *max_delay_us = delay_us.clamp((*max_delay_us).into(), MAX_LEAD_US.into()) as u32;
         self.held_bytes += get_held_size(&submission);
         self.held.insert((attempt, submission.part_index), submission);
+        self.released_until.get_or_insert(context.links.get_promise(now_us));
+        self.active_until_us = now_us + ACTIVE_DURATION_US;
         self.limit_promise(context);
     }
 
@@ -63,7 +80,9 @@ impl Proposer {
     }
 
     fn limit_promise(&self, context: &mut NodeContext) {
-        context.links.set_reserved_stamp(self.find_first_stamp(), context.get_time_us());
+        let stamps =
+            self.find_first_stamp().into_iter().chain(self.released_until.map(|clock| clock + 1));
+        context.links.set_reserved_stamp(stamps.min(), context.get_time_us());
     }
 
     /// Returns the monotonic time at which the next part is due.
@@ -75,10 +94,16 @@ impl Proposer {
         })
     }
 
-    /// Proposes or refuses the parts whose stamps the clock has reached.
+    /// Proposes or refuses the parts whose stamps the clock has reached. Unless `is_flush`, the input may have further ones.
     #[inline]
-    pub fn release_parts(&mut self, parts: &mut NodeParts) {
-        while self.get_next_deadline_us(parts.context) <= parts.context.get_time_us() {
+    pub fn release_parts(&mut self, is_flush: bool, parts: &mut NodeParts) {
+        let Some(released_until) = self.released_until else { return };
+        let clock = parts.context.links.get_clock(parts.context.get_time_us());
+        let lag_us = if is_flush { 0 } else { self.lag_us };
+        let end = released_until.max(Timestamp(clock.0.saturating_sub(lag_us)));
+        self.released_until = Some(end);
+        self.limit_promise(parts.context);
+        while self.find_first_stamp().is_some_and(|stamp| stamp <= end) {
             self.release_first_attempt(parts);
             self.limit_promise(parts.context);
         }
@@ -118,6 +143,16 @@ impl Proposer {
     }
 
     pub fn handle_tick(&mut self, context: &mut NodeContext) {
+        if self.released_until.is_none() {
+            return;
+        }
+        let round_trips_us =
+            context.links.iter_range_peers().filter_map(|(_, peer)| peer.get_round_trip_us());
+        self.lag_us = MAX_LAG_US.min(round_trips_us.max().unwrap_or(0) / LAGS_PER_ROUND_TRIP);
+        if context.get_time_us() > self.active_until_us && self.held.is_empty() {
+            self.released_until = None;
+            self.limit_promise(context);
+        }
         for (origin, delay_us) in self.arrival_delays_us.drain() {
             context
                 .send_transaction_message(origin, &TransactionMessage::ArrivalDelay { delay_us });
