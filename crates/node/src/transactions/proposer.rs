@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::NodeParts;
 use crate::Refusal;
+use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::{MAX_LEAD_US, PartRefusal, PartSubmission, TransactionMessage};
 use crate::range::{Range, RangeTable};
@@ -128,11 +129,17 @@ impl Proposer {
                 parts.requests.reserve_report_room(attempt.origin_node, value_bytes, parts.context)
             }
         };
+        let mut is_abandoned =
+            proposals.iter().any(|(_, proposal)| proposal.as_ref().is_err_and(ends_attempt));
         for (part_index, proposal) in proposals {
-            let proposal = room.clone().map_err(PartRefusal::Refused).and(proposal);
-            if let Err(refusal) =
-                proposal.and_then(|proposal| propose_part(attempt.stamp, proposal, parts))
-            {
+            let result = match room.clone().map_err(PartRefusal::Refused).and(proposal) {
+                Ok(_) if is_abandoned => continue,
+                proposal => {
+                    proposal.and_then(|proposal| propose_part(attempt.stamp, proposal, parts))
+                }
+            };
+            if let Err(refusal) = result {
+                is_abandoned |= ends_attempt(&refusal);
                 send_refusal(attempt, part_index, refusal, parts.context);
             }
         }
@@ -158,6 +165,11 @@ impl Proposer {
                 .send_transaction_message(origin, &TransactionMessage::ArrivalDelay { delay_us });
         }
     }
+}
+
+/// Returns whether the attempt's other parts are useless after `refusal`. After a final one, they look for request records.
+fn ends_attempt(refusal: &PartRefusal) -> bool {
+    !matches!(refusal, PartRefusal::Refused(Refusal::Full(_) | Refusal::Invalid(_)))
 }
 
 fn get_held_size(submission: &PartSubmission) -> usize {
@@ -264,7 +276,9 @@ fn send_proposers(origin: NodeId, key: Bytes, range: &Range, context: &mut NodeC
 
 /// Tells `origin` the proposers of `key`, once its range takes parts. The origin asks until then.
 pub(super) fn answer_proposer_query(origin: NodeId, key: Bytes, parts: &mut NodeParts) {
-    if let Some(range) = find_ready_range(&key, parts.ranges, parts.context) {
+    if let Some(range) = find_ready_range(&key, parts.ranges, parts.context)
+        && Admission::admits_write(range.replica.get_log(), parts.context.get_settings())
+    {
         send_proposers(origin, key, range, parts.context);
     }
 }

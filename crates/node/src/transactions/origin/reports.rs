@@ -60,7 +60,6 @@ impl Origin {
         if let PartStatus::Rejected { key_timestamp } = status {
             // A restart of all nodes resets the clocks, and the key keeps its timestamp.
             parts.context.links.advance_clock(key_timestamp.stamp, now_us);
-            parts.context.count_event("part_rejected");
         }
         let Some((pending, index)) = self.find_attempt(attempt, parts.context) else { return };
         let part_index = match part {
@@ -203,6 +202,11 @@ impl Origin {
                 start_lookup(request_number, attempt, part_index, refusal, parts);
             }
             PartRefusal::Refused(refusal) => {
+                // Otherwise two overloaded ranges could each spend all their room on parts whose other half is refused.
+                if refusal == Refusal::Overloaded {
+                    let key = pending.keys[part_index].clone();
+                    self.proposers.record_refusal(&key, proposer, parts);
+                }
                 self.refuse_transaction(counter, refusal, parts);
                 return void_part;
             }
