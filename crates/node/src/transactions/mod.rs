@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `origin` | The attempts of the transactions that this node has taken; see `docs/internals/transactions.md` |
 //! | `proposer` | The parts that wait for their stamps |
+//! | `proposer_queries` | The origins that wait for a local range |
 //! | `views` | The votes, the answers and the settlement of the queues at voting replicas |
 //! | `snapshots` | The pause of draining |
 //! | `transport` | Batched, lossy delivery to any node |
 
 mod origin;
 mod proposer;
+mod proposer_queries;
 mod snapshots;
 mod transport;
 mod views;
@@ -18,6 +20,7 @@ use epochkv_consensus::NodeId;
 
 use self::origin::{Origin, VoidPart};
 use self::proposer::Proposer;
+use self::proposer_queries::ProposerQueries;
 pub(crate) use self::views::Views;
 use crate::context::NodeContext;
 use crate::encoding::decode_next;
@@ -37,6 +40,7 @@ pub(crate) struct NodeParts<'a> {
 pub(crate) struct Transactions {
     origin: Origin,
     proposer: Proposer,
+    proposer_queries: ProposerQueries,
     pub views: Views,
     pub drain_pause: snapshots::DrainPause,
 }
@@ -86,7 +90,7 @@ impl Transactions {
                 self.origin.handle_arrival_delay(source, delay_us, parts.context.get_time_us())
             }
             TransactionMessage::QueryProposers { key } => {
-                proposer::answer_proposer_query(source, key, parts)
+                self.proposer_queries.add_query(source, key, parts)
             }
             TransactionMessage::Proposers { key, nodes } => {
                 self.origin.handle_proposers(&key, &nodes, parts)
@@ -130,6 +134,7 @@ impl Transactions {
     pub fn handle_tick(&mut self, parts: &mut NodeParts) {
         self.origin.handle_tick(parts);
         self.proposer.handle_tick(parts.context);
+        self.proposer_queries.handle_tick(parts.context.get_time_us());
         self.views.handle_tick(!self.drain_pause.is_active(parts.context.get_time_us()), parts);
     }
 
@@ -137,10 +142,12 @@ impl Transactions {
     pub fn advance(&mut self, parts: &mut NodeParts) {
         let own_id = parts.context.get_own_id();
         self.views.advance(parts);
+        self.proposer_queries.answer_queries(parts);
         self.origin.advance(parts);
         while let Some(messages) = parts.context.transaction_buffers.take_messages(own_id) {
             self.handle_messages(own_id, &messages, parts).expect("own messages are valid");
             self.views.advance(parts);
+            self.proposer_queries.answer_queries(parts);
             self.origin.advance(parts);
         }
         transport::send_batches(parts.context);

@@ -16,7 +16,6 @@ use smallvec::SmallVec;
 
 use super::NodeParts;
 use crate::Refusal;
-use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::{MAX_LEAD_US, PartRefusal, PartSubmission, TransactionMessage};
 use crate::range::{Range, RangeTable};
@@ -207,11 +206,12 @@ fn find_ready_range<'a>(
     context: &NodeContext,
 ) -> Option<&'a mut Range> {
     let range = ranges.schedule_request(ranges.find_id_by_key(key)?)?;
-    let is_ready = range.is_serving()
-        && !range
-            .iter_other_nodes(range.get_proposers())
-            .any(|node| context.links.is_suspected(node));
-    is_ready.then_some(range)
+    is_ready(range, context).then_some(range)
+}
+
+pub(super) fn is_ready(range: &Range, context: &NodeContext) -> bool {
+    let mut proposers = range.iter_other_nodes(range.get_proposers());
+    range.is_serving() && !proposers.any(|node| context.links.is_suspected(node))
 }
 
 fn prepare_proposal(
@@ -268,19 +268,10 @@ fn find_nearest_member(
     range.data.named_members.iter().min_by_key(get_distance).unwrap_or(own_index)
 }
 
-fn send_proposers(origin: NodeId, key: Bytes, range: &Range, context: &mut NodeContext) {
+pub(super) fn send_proposers(origin: NodeId, key: Bytes, range: &Range, context: &mut NodeContext) {
     let nodes = range.get_proposers().iter().map(|member| range.data.nodes[usize::from(member)]);
     let message = TransactionMessage::Proposers { key, nodes: nodes.collect() };
     context.send_transaction_message(origin, &message);
-}
-
-/// Tells `origin` the proposers of `key`, once its range takes parts. The origin asks until then.
-pub(super) fn answer_proposer_query(origin: NodeId, key: Bytes, parts: &mut NodeParts) {
-    if let Some(range) = find_ready_range(&key, parts.ranges, parts.context)
-        && Admission::admits_write(range.replica.get_log(), parts.context.get_settings())
-    {
-        send_proposers(origin, key, range, parts.context);
-    }
 }
 
 /// Tells the origin of `attempt` if an epoch has ended since its stamp without the part on `key`. The closing has then

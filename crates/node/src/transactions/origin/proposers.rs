@@ -14,9 +14,9 @@ use crate::format::TransactionMessage;
 use crate::range::RangeTable;
 
 /// The time between two queries for the proposers of an unavailable range.
-const QUERY_INTERVAL_US: u64 = 25_000;
+const QUERY_INTERVAL_US: u64 = 50_000;
 /// Every such query goes to all members, and the others only to the nearest one.
-const QUERIES_PER_BROADCAST: u32 = 4;
+const QUERIES_PER_BROADCAST: u32 = 2;
 /// How long the proposer of an unused range is kept.
 const RETENTION_US: u64 = 600_000_000;
 
