@@ -26,6 +26,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const MAX_BATCH_KEY_COUNT: usize = 3_000;
 const MAX_BATCH_BYTES: usize = 8 << 20;
+/// A batch overloads the nodes, which then stamp transactions further ahead for 2 s.
+const PAUSE_AFTER_BATCH: Duration = Duration::from_millis(2_500);
 const TTL_MS: u64 = 900_000;
 
 #[derive(Parser)]
@@ -214,6 +216,7 @@ async fn main() -> Result<()> {
                     async || try_join_all((0..batch_length).map(&execute)).await.map(drop);
                 let batch_s = measure_median_s(&arguments, execute_batch).await?;
                 print!(" {:.2}; {:.0} |", latency_s * 1e3, batch_length as f64 / batch_s);
+                tokio::time::sleep(PAUSE_AFTER_BATCH).await;
             }
             let run = async || run_command(&arguments, case.create_command_line());
             println!(" {:.1} |", measure_median_s(&arguments, run).await? * 1e3);
