@@ -212,6 +212,14 @@ fn convert_operation_result(
         (Action::Plain(_) | Action::WithExpiry(..), Some(result)) => {
             return StepResult::Exact(result.into());
         }
+        // The model has one status for all failures of an operation on a hold.
+        (
+            Action::CreateHold { .. }
+            | Action::ExtendHold { .. }
+            | Action::ConfirmHold(_)
+            | Action::ReleaseHold(_),
+            Some(result),
+        ) if result.status == kv::WriteStatus::Applied => return StepResult::Exact(result.into()),
         (Action::CheckDeadline, result) => result
             .and_then(kv::WriteResult::decode_lifetime)
             .map(|lifetime| lifetime.find_deadline().is_some()),

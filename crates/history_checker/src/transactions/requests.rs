@@ -7,7 +7,7 @@ use itertools::Itertools;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{Call, Step, StepResult, TransactionEvent, TransactionStatus as Status};
-use crate::{Operation, Violation, ViolationKind};
+use crate::{Violation, ViolationKind};
 
 /// The completion time of a transaction without an answer.
 pub(super) const NEVER: i64 = i64::MAX;
@@ -232,18 +232,6 @@ fn normalize_results(status: Status, steps: &mut [Step]) -> Result<(), &'static 
     }
     if steps.iter().all(|step| !step.is_required || step.result.get_success() == Some(true)) {
         return Err("the transaction was aborted, but every required operation succeeded");
-    }
-    // The interface does not define the values and versions after a write that the abort has discarded.
-    let mut written_keys = Vec::new();
-    for step in steps {
-        let success = step.result.get_success();
-        if step.action.to_operation() != Operation::Get && success != Some(false) {
-            written_keys.push(step.key);
-        }
-        if matches!(step.result, StepResult::Exact(_)) && written_keys.contains(&step.key) {
-            step.result =
-                if success == Some(true) { StepResult::Succeeded } else { StepResult::Failed };
-        }
     }
     Ok(())
 }

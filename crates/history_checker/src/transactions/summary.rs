@@ -41,7 +41,7 @@ impl Summary {
                     summary.value_before = summary.value_before.or(infer_observed_value(&event));
                 }
             }
-            if success != Some(false) && !is_aborted {
+            if success != Some(false) {
                 summary.append_effect(operation, success.is_some());
             }
             if summary.effect == Effect::Unchanged || summary.is_effect_certain {
@@ -50,6 +50,10 @@ impl Summary {
                     find_reported_version(step).map(|version| version.saturating_sub(change_count));
                 summary.version_before = summary.version_before.or(version);
             }
+        }
+        // The results of an aborted transaction describe effects that were not kept.
+        if is_aborted {
+            (summary.effect, summary.is_effect_certain) = (Effect::Unchanged, false);
         }
         summary
     }
