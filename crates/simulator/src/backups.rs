@@ -260,6 +260,8 @@ impl Simulation {
         let scenario = Scenario {
             seed: self.random.draw_bits(),
             settings: Settings::default(),
+            // Nothing upgrades the target, and deadlines need the latest cluster version.
+            is_upgrade: self.scenario.is_upgrade && self.scenario.transactions.is_empty(),
             ..self.scenario.clone()
         };
         let mut target = Simulation::new(scenario, false);

@@ -37,7 +37,7 @@ struct Mutant {
     /// Whether the bug only keeps the cluster from recovering, so that a stall counts as a failure.
     #[serde(default)]
     is_stall: bool,
-    /// The seed family that finds the bug, if the default one does not.
+    /// The seed family that finds the bug, if the default one does not. A crate's mutant with one is the simulator's too.
     family: Option<String>,
 }
 
@@ -129,8 +129,10 @@ fn main() -> anyhow::Result<()> {
     for (path, source) in catalog.mutate_sources()? {
         fs::write(path, source)?;
     }
-    for entries in catalog.simulator.chunk_by(|first, second| first.name == second.name) {
-        let mutant = &entries[0];
+    let shared = catalog.crate_tests.iter().filter(|mutant| mutant.family.is_some());
+    let mut mutants = Vec::from_iter(catalog.simulator.iter().chain(shared));
+    mutants.dedup_by_key(|mutant| &mutant.name);
+    for mutant in mutants {
         let family = mutant.family.as_deref().unwrap_or("default");
         println!("{} {family} {}", mutant.name, if mutant.is_stall { "" } else { "--safety-only" });
     }

@@ -65,7 +65,15 @@ impl Scenario {
         scenario.max_job_us = scenario.max_job_us.min(100_000);
         scenario.fault_interval_us = random.draw_uniform(200_000..=1_000_000);
         scenario.max_fault_us = random.choose_item(&[1_500_000, 3_000_000]);
-        scenario.with_transactions(random).with_duration(random.draw_uniform(3_000_000..=6_000_000))
+        scenario = scenario.with_transactions(random);
+        if random.draw_bool(0.3) {
+            // Purges then meet the tombstones of keys with queues and with late parts.
+            scenario.settings.compaction_interval_ms = random.draw_uniform(1_000..=2_000);
+            (scenario.settings.max_tombstone_percent, scenario.settings.horizon_interval_ms) =
+                (0, 200);
+            scenario.transactions.extend([TransactionKind::Cancellation, TransactionKind::Mixed]);
+        }
+        scenario.with_duration(random.draw_uniform(3_000_000..=6_000_000))
     }
 
     /// Draws a scenario that has the conditions of strict serializability: timestamp order, close clocks and no fault.

@@ -104,6 +104,7 @@ impl Simulation {
             _ if report.is_undecided() => "sim_serial_order_undecided",
             _ => return Err(self.create_failure(FailureKind::History, report.to_string())),
         };
+        self.trace_event(0, format_args!("{report}"));
         self.counters.add_count(name, 1);
         Ok(())
     }
