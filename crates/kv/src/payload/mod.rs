@@ -215,7 +215,7 @@ impl<'a> PayloadView<'a> {
         match reader.0 {
             [BATCH, rest @ ..] => BatchView::read(key, Reader(rest)).map(Self::Batch),
             [tag, ..] if tag & KIND_MASK == PART => {
-                Some(Self::Part(PartView::read(key, id, reader)?.into()))
+                Some(Self::Part(PartView::read(key, id, reader)?))
             }
             [SETTLE, rest @ ..] => match postcard::take_from_bytes(rest) {
                 Ok((settle, [])) => Some(Self::Settle(key, settle)),

@@ -29,16 +29,18 @@ pub(super) fn encode_steps<'a>(
     }
 }
 
-/// Reads at least one step, up to the end of `reader`. `decode_step` gets the flag and the body of each.
-pub(super) fn read_steps<'a, Step, Steps: FromIterator<Step>>(
+/// Reads at least one step, up to the end of `reader`. `read_step` gets the flag and the body of each.
+#[inline]
+pub(super) fn read_steps<'a>(
     mut reader: Reader<'a>,
-    mut decode_step: impl FnMut(bool, Reader<'a>) -> Option<Step>,
-) -> Option<Steps> {
-    let mut read_step =
-        |reader: &mut Reader<'a>| decode_step(reader.read_bool()?, Reader(reader.read_sized()?));
-    let first = read_step(&mut reader);
-    let others = std::iter::from_fn(|| (!reader.0.is_empty()).then(|| read_step(&mut reader)));
-    [first].into_iter().chain(others).collect()
+    mut read_step: impl FnMut(bool, Reader<'a>) -> Option<()>,
+) -> Option<()> {
+    loop {
+        read_step(reader.read_bool()?, Reader(reader.read_sized()?))?;
+        if reader.0.is_empty() {
+            return Some(());
+        }
+    }
 }
 
 /// Appends the payload of a valid `batch` to `output`.
@@ -72,10 +74,11 @@ impl<'a> BatchView<'a> {
     /// Reads what follows the operation code.
     pub(super) fn read(key: &'a [u8], mut reader: Reader<'a>) -> Option<Self> {
         let permanent_time_s = reader.read_u32()?;
-        let steps: Vec<_> = read_steps(reader, |has_permanent_id, mut body| {
+        let mut steps = Vec::new();
+        read_steps(reader, |has_permanent_id, mut body| {
             let command = CommandView::read(key, EncodedId::read(&mut body)?, body)?;
             matches!(command.operation, OperationView::Change(_) | OperationView::Resolve)
-                .then_some(BatchStepView { command, has_permanent_id })
+                .then(|| steps.push(BatchStepView { command, has_permanent_id }))
         })?;
         let is_read = |step: &&BatchStepView| matches!(&step.command.operation, OperationView::Change(change) if change.is_read());
         let recorded_step_count = steps.len() - steps.iter().rev().take_while(is_read).count();

@@ -65,23 +65,38 @@ pub(crate) struct PartOperationView<'a> {
 
 impl<'a> PartView<'a> {
     /// Reads the part from its operation code on.
-    pub(super) fn read(key: &'a [u8], id: EncodedId<'a>, mut reader: Reader<'a>) -> Option<Self> {
+    pub(super) fn read(
+        key: &'a [u8],
+        id: EncodedId<'a>,
+        mut reader: Reader<'a>,
+    ) -> Option<Box<Self>> {
         let known_bits = KIND_MASK | ATTEMPT_FLAG | RETURNS_VALUES_FLAG | READ_PART_FLAG;
         let tag = reader.read_byte().filter(|tag| tag & !known_bits == 0)?;
         let id = (tag & READ_PART_FLAG == 0).then_some(id);
         let attempt =
             if tag & ATTEMPT_FLAG == 0 { None } else { Some(Attempt::read(&mut reader)?) };
         let fingerprint = u64::from_le_bytes(reader.read_array()?);
-        let other_keys = (0..reader.read_varint()?)
-            .map(|_| reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE))
-            .collect::<Option<_>>()?;
-        let operations = read_steps(reader, |is_required, mut body| {
+        let returns_values = tag & RETURNS_VALUES_FLAG != 0;
+        let (other_keys, operations) = Default::default();
+        // Each replica decodes a part several times, so it is built in place.
+        let mut part = Box::new(Self {
+            key,
+            id,
+            attempt,
+            fingerprint,
+            returns_values,
+            other_keys,
+            operations,
+        });
+        for _ in 0..reader.read_varint()? {
+            part.other_keys.push(reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE)?);
+        }
+        read_steps(reader, |is_required, mut body| {
             let OperationView::Change(change) = read_operation(&mut body)? else { return None };
             (body.0.is_empty() && (id.is_some() || change.is_read()))
-                .then_some(PartOperationView { change, is_required })
+                .then(|| part.operations.push(PartOperationView { change, is_required }))
         })?;
-        let returns_values = tag & RETURNS_VALUES_FLAG != 0;
-        Some(Self { key, id, attempt, fingerprint, returns_values, other_keys, operations })
+        Some(part)
     }
 
     /// Returns the attempt, if the part votes and waits for an outcome.

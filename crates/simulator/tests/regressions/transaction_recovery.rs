@@ -315,3 +315,21 @@ fn full_nodes_settle_and_give_no_final_refusal_for_a_queued_id() {
         report_full(BOOKING_MS + 3_000, false),
     ]);
 }
+
+/// In dependency order a closing can drop a part whose commit its proposer has not synced. Here that is the origin, whose
+/// disk stalls before the commit, and which dies before the stall ends.
+#[test]
+fn vote_waits_for_the_sync_of_its_execution() {
+    let cluster = Cluster::new(PinnedProtocol::Dependency);
+    let origin = cluster.leg_nodes[0];
+    for delay_ms in (10..40).step_by(5) {
+        cluster.run_script(&[
+            check_response(BOOKING_MS, origin, create_booking(), |response| {
+                matches!(response, Response::Unknown)
+            }),
+            inject_fault(BOOKING_MS + delay_ms, &[origin], NodeFault::DiskStall, 400),
+            inject_fault(BOOKING_MS + 150, &[origin], NodeFault::Kill, 10),
+            cluster.check_retry(BOOKING_MS + 4_000),
+        ]);
+    }
+}
