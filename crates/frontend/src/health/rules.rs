@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use epochkv_api::{
-    NodeId, NodeStatus, PeerStatus, Problem, ProblemKind, format_count, format_nodes,
+    NodeId, NodeStatus, PeerStatus, Problem, ProblemKind, StalledKey, format_count, format_nodes,
 };
 use epochkv_platform::security::Expiry;
 
@@ -63,7 +63,12 @@ pub fn list_problems(
         Some(Problem::new(kind, [id], format!("node {id} {}", symptom?)))
     });
     (own_problems.chain(find_lost_majority(status)))
-        .chain(find_stalled_key(status))
+        .chain(
+            status
+                .oldest_stalled_key
+                .as_ref()
+                .map(|stalled| describe_stalled_key(id, status.stalled_key_count, stalled)),
+        )
         .chain(iter_partitions(status))
         .chain(iter_slow_links(status))
         .chain(iter_lossy_links(id, history))
@@ -94,18 +99,17 @@ pub fn find_lost_majority(status: &NodeStatus) -> Option<Problem> {
 }
 
 /// Returns the problem of a node whose keys wait for another range. It names the members of that range.
-fn find_stalled_key(status: &NodeStatus) -> Option<Problem> {
-    let stalled = status.oldest_stalled_key.as_ref()?;
+fn describe_stalled_key(id: NodeId, key_count: u64, stalled: &StalledKey) -> Problem {
     let message = format!(
         "key \"{}\" has waited {} s for range {}, which has key \"{}\" of its transaction; node {} refuses requests on {}",
         stalled.key.escape_ascii(),
         stalled.duration_ms / 1000,
         stalled.format_awaited_range(),
         stalled.awaited_key.escape_ascii(),
-        status.info.id,
-        format_count(status.stalled_key_count, "key"),
+        id,
+        format_count(key_count, "key"),
     );
-    Some(Problem::new(ProblemKind::StalledKey, stalled.awaited_nodes.iter().copied(), message))
+    Problem::new(ProblemKind::StalledKey, stalled.awaited_nodes.iter().copied(), message)
 }
 
 fn iter_partitions(status: &NodeStatus) -> impl Iterator<Item = Problem> {
@@ -381,5 +385,21 @@ mod tests {
         assert_eq!(describe_days(-1, 90).unwrap(), "has a certificate that has expired");
         let expected = "has a certificate authority that expires in 2 days";
         assert_eq!(describe_days(90, 2).unwrap(), expected);
+    }
+
+    #[test]
+    fn stalled_key_names_the_awaited_range_and_its_members() {
+        let stalled = StalledKey {
+            key: "leg\n1".into(),
+            awaited_key: "booking".into(),
+            awaited_range: Some(epochkv_api::RangeId(7)),
+            awaited_nodes: vec![NodeId(4), NodeId(5)],
+            duration_ms: 3_500,
+        };
+        let expected = r#"key "leg\n1" has waited 3 s for range 7, which has key "booking" of its transaction; node 1 refuses requests on 2 keys"#;
+        assert_eq!(
+            describe_stalled_key(NodeId(1), 2, &stalled),
+            Problem::new(ProblemKind::StalledKey, [NodeId(4), NodeId(5)], expected)
+        );
     }
 }
