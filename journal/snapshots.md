@@ -30,15 +30,16 @@ The changed rule was checked on the real stores instead of in the Python model: 
 Seven of its eight mutants fail within 28 seeds. `snapshot-omits-forgotten-attempt` survived, and has a scripted test. The five mutants of salvages have examples.
 The process tests fail if the first round is always accepted, if the effects of queues are dropped, if expiry resumes early, or if it never does.
 
-All runs were on a machine with a load average of 35 to 75 from other work, so their times are upper bounds. The load was `bookings-alone` with 1,000,000 keys.
+All runs were on a machine with a load average of at least 35 from other work, so their times are upper bounds. The load was `bookings-alone` with 1,000,000 keys.
 
 | Nodes | Bookings/s | Rounds | Backup | Queued entries, and their evaluation | Bookings meanwhile |
 |---|---|---|---|---|---|
 | 5 | 1,500 | 2 | 5.3 s | 6,400 in 0.06 s | p99 of 240 to 256 ms in every sampled second, with and without snapshots |
 | 5 | 8,000 | 2 | 11 s | 54,000 in 0.5 s | p99 rose from 350 ms to over 3 s, and some failed. A second run collapsed before its first snapshot, so the cause is not established. |
 | 10 | 20,000 | 2 | 17 s | 236,000 in 1.0 s | Overloaded before the backup |
+| 15 | 15,000 | | Failed: no majority confirmed a range | | Most failed from before the first snapshot on, while the load average rose to 167. One of three exports succeeded. |
 
-Every one of these snapshots needed exactly two rounds, also on the overloaded clusters. 100,000 bookings/s were not measured. A pause defers about 1.5 s of drains, which then run together; near its capacity a node may notice that.
+Every snapshot that succeeded needed exactly two rounds, also on the overloaded clusters. 100,000 bookings/s were not measured. A pause defers about 1.5 s of drains, which then run together; near its capacity a node may notice that.
 
 ## Exports of deadlines and holds
 
