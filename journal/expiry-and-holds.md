@@ -19,6 +19,7 @@ An application that died during a booking leaked its capacity. Holds return it b
 - **The timer read only the store.** A snapshot pauses draining for up to 8 s, and seed 1 of the family `holds` had a hold that lasted 7 s too long. The timer now also reads the views, which keeps it from repeating an expiry that is decided but not drained.
 - **A deadline used only the peers' clocks**, so that a minority would have no effect. After a stop of the origin's monotonic clock their readings lag, and seed 22 expired a key 2.4 s early. The design's `get_latest_time_s` counts the own clock if it is within 15 s, so a clock that is 10 s fast
   extends every key by 10 s. The own clock now counts without the lead that it has had for 5 s. A node that was stopped together with its wall clock can still set an early deadline until it has new readings.
+- **With a bare majority of readings, one fast clock set the deadline** (seed 500020022: 96 s late). Nothing shows which side is right then, so the node refuses deadlines until more clocks report.
 - **Returns started at multiples of 250 ms.** That aligned their starts and not their stamps, made bursts of 4,096 transactions, and delayed each release. The origin now aligns the stamps, to 50 ms.
 - The mutant `expiry-is-not-repeated` survived a partition of 8 s, because the next member took its turn. The test's partition now lasts 30 s.
 

@@ -414,12 +414,16 @@ impl WallClock {
         )
     }
 
-    /// Returns the times from which a new deadline is computed, unless the readings may be far behind `wall_ms`.
+    /// Returns the times from which a new deadline is computed, unless the readings disagree or may be far behind `wall_ms`.
     ///
     /// The readings lag after a stop of the own monotonic clock, and while delayed frames arrive. So the own clock counts
     /// too, without the lead that it has had over all recent readings.
     pub fn find_time_bounds(&self, wall_ms: u64, now_us: u64) -> Option<TimeBounds> {
-        let earliest_offset_ms = self.select_trusted_offset_ms(self.last_step?.0)?;
+        let (agreed_ms, _) = self.last_step?;
+        // With silent nodes, one fast clock can set the upper offset, and would extend the deadline by its error.
+        self.upper_offset_ms
+            .filter(|&upper_ms| upper_ms <= agreed_ms.saturating_add(MAX_DRIFT_MS))?;
+        let earliest_offset_ms = self.select_trusted_offset_ms(agreed_ms)?;
         let majority_ms = self.find_majority_bound_ms(now_us)?;
         let own_ms = wall_ms.saturating_sub(*self.own_leads_ms.iter().min()?);
         (own_ms.saturating_sub(majority_ms) <= MAX_DRIFT_MS as u64).then(|| TimeBounds {

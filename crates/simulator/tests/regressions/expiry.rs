@@ -303,6 +303,28 @@ fn minority_of_wrong_clocks_changes_no_deadline() {
 }
 
 #[test]
+fn fast_clock_in_a_bare_majority_extends_no_deadline() {
+    // Each has its own request ID, because the simulator's clients cancel some refused ones.
+    let retries = (6_000..14_000).step_by(500).flat_map(|time_ms| {
+        let (value, condition, expiry) =
+            ("1".into(), Condition::Absent, Expiry::from_ttl_ms(12_000));
+        send_write(
+            time_ms,
+            "lock",
+            LifetimeOperation::Put { value, condition, returns_previous: false, expiry },
+        )
+    });
+    let script = [
+        create_script(START_MS, Action::SetWallOffset(NodeId(3), 3_600_000)),
+        inject_fault(CREATION_MS, &[1, 2], NodeFault::Kill, 7_000),
+        inject_fault(CREATION_MS, &[3, 4, 5], NodeFault::Kill, 500),
+        retries.collect(),
+        poll_key("lock", 17_000..29_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, 18_000..28_500);
+}
+
+#[test]
 fn stopped_monotonic_clock_shortens_no_deadline() {
     for stop_ms in [2_500, 20_000] {
         let put_ms = CREATION_MS + stop_ms + 1;
