@@ -4,9 +4,9 @@ use bytes::Bytes;
 use epochkv_consensus::{KeyInterval, NodeId, PinnedProtocol, ProtocolKind};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{
-    Condition, MAX_TRANSACTION_OPERATION_COUNT, MAX_VALUE_SIZE, Operation, OperationResult,
-    Transaction, TransactionOperation, TransactionResult, TransactionStatus, WriteStatus,
-    parse_counter,
+    Condition, IdExemptions, IdSelection, MAX_TRANSACTION_OPERATION_COUNT, MAX_VALUE_SIZE,
+    Operation, OperationResult, RemovalStep, Transaction, TransactionOperation, TransactionResult,
+    TransactionStatus, WriteStatus, parse_counter,
 };
 use epochkv_node::{Refusal, Request, Response};
 use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
@@ -463,4 +463,43 @@ fn bookings_pass_relays_and_survive_the_loss_of_any_node() {
         let latency_ms = find_max_latency_ms(&report, 30_000);
         assert!(latency_ms < 2_000, "{latency_ms} ms after the kill of node {killed_node}");
     }
+}
+
+/// The origin hears nothing for so long that its links drop the reports. Its next attempt finds no request record.
+#[test]
+fn attempt_after_a_removal_of_its_request_id_does_not_execute_again() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let [origin, operator] = [cluster.leg_nodes[2], cluster.leg_nodes[0]];
+    let others = Vec::from_iter((1..=6).filter(|&node| node != origin));
+    const CUTOFF_S: u32 = (START_WALL_MS / 1000) as u32 + 3_600;
+    let send_step = |time_ms, create_step: fn(KeyInterval) -> RemovalStep| {
+        let create_request = |key: &'static str| {
+            let step = create_step(KeyInterval::from_prefix(key.as_bytes()));
+            write_key(key, "removal", Operation::Removal(step.into()))
+        };
+        [LEG, RECORD]
+            .map(|key| check_response(time_ms, operator, create_request(key), |_| true))
+            .concat()
+    };
+    let increment =
+        create_transaction("removed", [LEG, RECORD].map(|key| (key, create_addition(1))));
+    let mut scenario = cluster.create_scenario(&[
+        // These give the origin its lead.
+        send_increments((BOOKING_MS - 900..BOOKING_MS).step_by(180), &[origin]),
+        check_response(BOOKING_MS, origin, Request::Transaction(increment), |response| {
+            *response == Response::Unknown
+        }),
+        cut_links(BOOKING_MS + 30, &others, &[origin], 40_000),
+        cut_links(BOOKING_MS + 100, &[origin], &others, 39_925),
+        send_step(BOOKING_MS + 5_000, |_| RemovalStep::RaiseStampFloor(CUTOFF_S)),
+        send_step(BOOKING_MS + 10_000, |keys| {
+            let selection =
+                IdSelection { keys, stamped_before_s: CUTOFF_S, created_before_s: CUTOFF_S };
+            RemovalStep::RemoveUnlessExempt(selection, IdExemptions::default())
+        }),
+        send_step(BOOKING_MS + 15_000, |keys| RemovalStep::ReopenPermanentIds((&keys).into())),
+        check_response(BOOKING_MS + 50_000, operator, Request::Get(LEG.into()), has_value::<16>),
+    ]);
+    scenario.settings.request_timeout_ms = 60_000;
+    run_passing_scenario(Scenario { has_follow_up_reads: false, ..scenario });
 }
