@@ -45,7 +45,7 @@ pub enum Family {
     TransactionFaults,
     /// Transactions whose origin, parts, votes and outcomes are lost.
     TransactionRecovery,
-    /// Transactions in timestamp order without faults, which must be strictly serializable.
+    /// Transactions in timestamp order under delays, which must be strictly serializable.
     TransactionOrder,
     /// Holds and keys with deadlines, in the scenarios of the four families of transactions.
     Holds,

@@ -18,6 +18,8 @@ use crate::{Failure, FailureKind};
 const DRAIN_DELAY_US: u64 = 600_000;
 /// The probability that a node misses a request for a pause, or its release.
 const PAUSE_LOSS_PROBABILITY: f64 = 0.05;
+/// The probability that the reader waits after it has asked for a copy.
+const SLOW_COPY_PROBABILITY: f64 = 0.04;
 /// The most copies in flight. One that waits at a paused node must not stop the snapshot.
 const MAX_COPY_COUNT: usize = 16;
 
@@ -146,6 +148,12 @@ impl Simulation {
                 let call_id = self.send_request(index, request);
                 self.clients.await_response(call_id);
                 reader.call_ids.push(call_id);
+                // As with large ranges, outcomes are then logged and forgotten between two copies.
+                if self.random.draw_bool(SLOW_COPY_PROBABILITY) {
+                    reader.round_start_us =
+                        self.get_time_us() + self.random.draw_uniform(1..=3) * DRAIN_DELAY_US;
+                    return;
+                }
             }
         }
     }

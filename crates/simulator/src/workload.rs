@@ -115,14 +115,10 @@ impl Workload {
             OperationKind::Scan => return Request::Scan(self.draw_scan(key_index, random)),
             OperationKind::Put => draw_put(Condition::Always, scenario, random),
             OperationKind::FirstPut => {
-                // The chance falls with each key, so that new ones appear throughout the run.
-                let index = random.draw_index(0..MAX_WRITE_ONCE_KEY_COUNT);
-                if let Some(key) = self.write_once_keys.get(index) {
-                    return Request::Get(key.clone());
+                match self.draw_unused_key(random) {
+                    Ok(unused_key) => key = unused_key,
+                    Err(used_key) => return Request::Get(used_key),
                 }
-                let prefix = random.choose_item(&self.keys);
-                key = format!("{}/{}", prefix.escape_ascii(), self.write_once_keys.len()).into();
-                self.write_once_keys.push(key.clone());
                 draw_put(Condition::Always, scenario, random)
             }
             OperationKind::ConditionalPut => {
@@ -159,6 +155,19 @@ impl Workload {
         };
         let request_id = self.draw_request_id(scenario, wall_ms, may_expire, random);
         Request::Write(Command { key, request_id, operation })
+    }
+
+    /// Returns a new key that is written once, or else an earlier one as the error.
+    pub fn draw_unused_key(&mut self, random: &mut Random) -> Result<Bytes, Bytes> {
+        // The chance falls with each key, so that new ones appear throughout the run.
+        let index = random.draw_index(0..MAX_WRITE_ONCE_KEY_COUNT);
+        if let Some(key) = self.write_once_keys.get(index) {
+            return Err(key.clone());
+        }
+        let prefix = random.choose_item(&self.keys);
+        let key = Bytes::from(format!("{}/{}", prefix.escape_ascii(), self.write_once_keys.len()));
+        self.write_once_keys.push(key.clone());
+        Ok(key)
     }
 
     pub fn draw_request_id(

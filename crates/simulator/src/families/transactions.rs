@@ -76,11 +76,15 @@ impl Scenario {
         scenario.with_duration(random.draw_uniform(3_000_000..=6_000_000))
     }
 
-    /// Draws a scenario that has the conditions of strict serializability: timestamp order, close clocks and no fault.
+    /// Draws a scenario that has the conditions of strict serializability: timestamp order, close clocks and no fault but delays.
     pub(super) fn draw_transaction_order(seed: u64, random: &mut Random) -> Self {
         let basic = Self::draw_basic(seed);
         let scenario = Self {
             seed,
+            // An origin without a replica sends its parts over a link, on which they can be late.
+            replica_count: random.choose_item(&[3, 5]),
+            spike_probability: basic.spike_probability,
+            faults: draw_subset(random, &[FaultKind::Network(NetworkFault::Delay)], 0.5),
             jitter_us: basic.jitter_us,
             max_sync_us: basic.max_sync_us,
             max_task_count: basic.max_task_count,

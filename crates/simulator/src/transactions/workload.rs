@@ -225,6 +225,12 @@ impl Simulation {
         let condition =
             self.random.choose_item(&[Condition::Always, Condition::Always, Condition::Absent]);
         let put = create_put(self.random.draw_uniform(1_000..=999_999), condition);
+        // No other request renews the tombstone that a part or a fence leaves on a new key, so a purge can remove it.
+        if self.random.draw_bool(0.3)
+            && let Ok(key) = self.clients.workload.draw_unused_key(&mut self.random)
+        {
+            return require_operation(&key, put);
+        }
         self.draw_record_operation(put)
     }
 
