@@ -201,9 +201,7 @@ impl Store {
         };
         if is_expired || self.requests.is_given_up(id) {
             // An entry that joined the queue with this ID still executes.
-            return self
-                .find_queue_end(key)
-                .is_none()
+            return (!self.has_queued_id(key, &sent_id.copy_in_lowercase()))
                 .then(|| describe_state(WriteStatus::IdExpired, state));
         }
         Some(answer_duplicate(record?.to_stored_result(), fingerprint, state))

@@ -24,6 +24,11 @@ impl Store {
     pub fn is_id_queued(&self, key: &[u8], request_id: &Bytes) -> bool {
         let mut id = Vec::new();
         EncodedId::write(&normalize_request_id(request_id), &mut id);
+        self.has_queued_id(key, &id)
+    }
+
+    /// Like [`Self::is_id_queued`], for the encoding of an ID in lower case.
+    pub(super) fn has_queued_id(&self, key: &[u8], id: &[u8]) -> bool {
         let has_id = |entry: &QueueEntry| entry.ids.iter().any(|queued| queued.id[..] == id[..]);
         self.queues.get_values(key).iter().any(|(_, entry)| has_id(entry))
     }

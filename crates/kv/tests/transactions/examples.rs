@@ -205,3 +205,17 @@ fn purge_of_a_key_that_only_a_void_part_has_used_is_no_removal_of_request_ids() 
     assert_eq!(store.find_key_timestamp(b"unused"), Some(create_attempt(1, 0)));
     assert!(!store.has_incomplete_trace());
 }
+
+#[test]
+fn expired_id_is_found_beside_a_queue_unless_an_entry_has_it() {
+    let mut store = Store::default();
+    let create_command = |bits| {
+        let request_id = format_request_id(1_000_000, bits);
+        Command { key: "a".into(), request_id, operation: create_add(1) }
+    };
+    apply_item(&mut store, LogItem::Command(create_command(1)));
+    apply_part(&mut store, 1, create_add(1));
+    apply_item(&mut store, LogItem::Command(create_command(2)));
+    let find_status = |bits| Some(store.find_result(&create_command(bits), 2_000)?.status);
+    assert_eq!([1, 2].map(find_status), [Some(WriteStatus::IdExpired), None]);
+}
