@@ -56,5 +56,6 @@ Each ran once, with three nodes.
 
 The mutant `log-continues-before-its-replayed-end` still survives. Two scripts of up to 4,000 starts with faulty reads did not catch it, and were dropped. By reading, `synced-position` makes a wrong bit in
 an acknowledged frame damage for `Log::open` too, so the mutant differs only for a later frame. Why the seeds caught it at 0.3.0 was not established.
+The lead then scripted that later frame, in `faulty_read_of_an_unrecorded_last_frame_leaves_no_gap_in_the_log`. The mutant's two edits are now two mutants in `node/mutants.toml`, each of which must be caught alone.
 
 No regression test covers the refusal of a mixed `cluster init`. The wait for a move's targets has no model check and no process test. Upgrades were not tried with large data, reboots or old clients.

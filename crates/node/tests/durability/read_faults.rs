@@ -1,8 +1,11 @@
 //! Reads that fail or return a wrong bit once, during a start.
 
 use epochkv_consensus::DiskTrust;
+use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{OpenError, Request, Response};
-use epochkv_storage::{FileSystem, Log, MemoryFileSystem, ReadFault, read_log};
+use epochkv_storage::{
+    Caching, FileHandle, FileSystem, Log, MemoryFileSystem, ReadFault, read_log,
+};
 
 use super::{Process, create_put};
 
@@ -60,6 +63,48 @@ fn one_faulty_read_stops_the_start_or_has_no_effect() {
             }
             check_process(Process::start(3, &data, &marker), &case);
         }
+    }
+    assert!(stop_count > 0);
+}
+
+/// A process that is killed between a frame and its position leaves a valid frame that one faulty read makes look torn.
+#[test]
+fn faulty_read_of_an_unrecorded_last_frame_leaves_no_gap_in_the_log() {
+    let (original_data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let mut process = Process::initialize(&original_data, &marker);
+    let original_marker = marker.create_deep_copy();
+    let mut position_file = original_data.open_file("synced-position", Caching::Buffered).unwrap();
+    let mut positions = [0; 2 * MemoryFileSystem::SECTOR_SIZE];
+    position_file.read_at(0, &mut positions).unwrap();
+    // A small frame lies within one atomic write, so an error in it would count as damage.
+    let operation = Operation::Put {
+        value: vec![7; 2_000].into(),
+        condition: Condition::Always,
+        returns_previous: false,
+    };
+    process.run_step([Request::Write(Command {
+        key: "key".into(),
+        request_id: "id".into(),
+        operation,
+    })]);
+    position_file.write_at(0, &positions).unwrap();
+    position_file.sync_data().unwrap();
+
+    let data = original_data.create_deep_copy();
+    Process::start(2, &data, &original_marker.create_deep_copy());
+    let mut stop_count = 0;
+    for index in 0..data.get_read_count() {
+        let (data, marker) = (original_data.create_deep_copy(), original_marker.create_deep_copy());
+        data.inject_read_fault(index, ReadFault::WrongBit(0));
+        match Process::try_start(2, &data, &marker) {
+            Ok(mut process) => drop(process.run_step([create_put(1)])),
+            Err(_) => stop_count += 1,
+        }
+        let positions = Vec::from_iter(read_log(&data).unwrap().map(|batch| batch.unwrap().0));
+        assert!(
+            positions.is_sorted_by(|left, right| left + 1 == *right),
+            "read {index}: {positions:?}"
+        );
     }
     assert!(stop_count > 0);
 }
