@@ -15,10 +15,13 @@ of three keys on five replicas: 1.5 million parts per second on 32 cores, so abo
 | A hot key's `Settle` | At the next tick after 128 entries | Every 500 ms: a drain of thousands of entries is one long cycle. |
 | A stall | The first undecided part is the same for 2 s. | The design's cursor: it passes a part that has voted no, while the drain stays blocked and the queue grows. |
 
-## A bug that the test found
+## Bugs that the tests found
 
 The comparison of the view with a full evaluation failed on seed 134. An entry with an *expired* ID stores no record if an earlier entry does, but stores one
 once that entry is drained. The view had kept the older evaluation. It now evaluates the entries with a drained ID again.
+
+The simulator found another: a range that switched every second never settled, because each epoch started the delay of a single entry again. A new
+epoch now settles at its first tick.
 
 ## Cost
 

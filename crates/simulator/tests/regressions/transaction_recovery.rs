@@ -333,3 +333,17 @@ fn vote_waits_for_the_sync_of_its_execution() {
         ]);
     }
 }
+
+/// Otherwise epochs that are shorter than the 1 s delay of a single entry would prevent its `Settle` forever.
+#[test]
+fn new_epoch_settles_without_a_further_delay() {
+    let cluster = Cluster::new(PinnedProtocol::Dependency);
+    let node = cluster.leg_nodes[0];
+    let scenario = cluster.create_scenario(&[
+        check_response(BOOKING_MS, node, create_booking(), is_applied),
+        send_command(BOOKING_MS + 150, node, create_split(LEG)),
+    ]);
+    let report =
+        run_passing_scenario(Scenario { duration_us: (BOOKING_MS + 950) * 1000, ..scenario });
+    assert_ne!(report.load_counters.get_count("settle_proposed"), 0);
+}

@@ -240,6 +240,10 @@ impl Views {
             for (number, entry) in queue.entries {
                 self.push_entry(id, number, entry, parts);
             }
+            // The delays must not start again in each epoch, which may be shorter than they are.
+            if self.ranges[&range].is_coordinator {
+                self.schedule_settle(id, parts.context.get_time_us());
+            }
             self.remove_view_if_idle(id, parts);
         }
     }

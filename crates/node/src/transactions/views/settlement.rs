@@ -78,7 +78,7 @@ impl Views {
         }
     }
 
-    fn schedule_settle(&mut self, id: ViewId, at_us: u64) {
+    pub(super) fn schedule_settle(&mut self, id: ViewId, at_us: u64) {
         let settle_at_us = &mut self.views[id].schedule.settle_at_us;
         let at_us = settle_at_us.map_or(at_us, |scheduled_us| scheduled_us.min(at_us));
         *settle_at_us = Some(at_us);
@@ -112,7 +112,6 @@ impl Views {
             view.retained.push(RetainedPart::new(attempt, part));
             let holder = Holder { view: id, position: None, is_coordinator: true };
             self.attempts.get_or_insert(attempt, now_us).add_holder(holder, part.count, now_us);
-            self.schedule_settle(id, now_us + SETTLE_INTERVAL_US);
         }
     }
 
