@@ -37,13 +37,13 @@ fn voters_tasks_and_closings_report_each_change_once() {
 fn follower_reports_changes_beside_the_five_voters() {
     // Node 6 follows until its delayed report of readiness arrives.
     let delay_link =
-        |node| create_script(START_MS + 1_000, Action::DelayLink(NodeId(6), NodeId(node), 200_000));
+        |node| create_script(START_MS, Action::DelayLink(NodeId(6), NodeId(node), 200_000));
     let replacement = [
         create_script(START_MS, Action::AddNode),
         (1..=5).flat_map(delay_link).collect(),
         drain_node(START_MS + 1_000, 5),
     ];
     let change_count = count_reported_changes(replacement.concat(), 0);
-    // Five voters execute each put, so only the follower can exceed this count.
-    assert!(change_count > 5 * PUT_COUNT, "change_count {change_count}");
+    // Five voters execute each put, and the closing can repeat a few. The delay lasts for 13 puts.
+    assert!(change_count > 5 * PUT_COUNT + 10, "change_count {change_count}");
 }
