@@ -60,6 +60,9 @@ impl TestNode {
             assert_eq!(node.process.try_wait().unwrap(), None, "the node exited");
             TcpStream::connect(http).is_ok()
         });
+        wait_until("the recovery has ended", || {
+            !node.get_http("/readyz", None).body.contains("reading its data directory")
+        });
         node
     }
 
