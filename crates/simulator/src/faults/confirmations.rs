@@ -4,6 +4,7 @@
 //! the run.
 
 use epochkv_consensus::{DiskTrust, Epoch, ProtocolKind, RangeId};
+use epochkv_control::NodeState;
 use epochkv_node::{ReplicaState, ReplicaStatus};
 
 use super::damage::Damage;
@@ -83,9 +84,12 @@ impl Simulation {
         } else if !lost.is_empty() || statuses.any(is_unusable) {
             has_counted("closing_awaits_confirmation").then_some("sim_disk_confirmed")
         } else if has_counted("closing_awaits_move_target")
-            && self.machines.iter().any(|machine| !machine.is_member() && machine.process.is_none())
+            && self.machines.iter().any(|machine| {
+                machine.state == Some(NodeState::Lost)
+                    || (!machine.is_member() && machine.process.is_none())
+            })
         {
-            // A target that has left the cluster never answers.
+            // A target that has left the cluster never answers. The members ignore a lost one that still runs.
             Some("sim_disk_confirmed")
         } else {
             (epoch.protocol == ProtocolKind::Dependency && has_counted("closing_undecidable"))
