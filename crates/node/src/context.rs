@@ -4,15 +4,17 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{BootId, Epoch, LogPosition, NodeId, RangeId};
+use epochkv_consensus::{BootId, Epoch, EpochNumber, LogPosition, NodeId, RangeId};
 use epochkv_control::{ClusterVersion, Directory, DirectoryDelta, IntervalMap, NodeState, Route};
 use epochkv_kv::MemoryUse;
+use smallvec::SmallVec;
 
 use crate::backoff::Backoff;
 use crate::clock::stamp_history::{HistoryGap, StampHistory, add_abandoned_times};
 use crate::clock::wall_clock::AbandonedTimes;
 use crate::clock::wall_clock::WallClock;
 use crate::events::{Events, RoutePosition};
+use crate::flat_intervals::FlatIntervals;
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition, RelayPath, TransactionMessage};
 use crate::log_buffer::LogBuffer;
 use crate::memory::{Capacity, Fullness};
@@ -24,6 +26,20 @@ use crate::{NodeConfig, ReadMode, Settings, Time};
 
 /// The time after which messages take another path. It is no divisor of the intervals at which they are repeated.
 const ROTATION_INTERVAL_US: u64 = 1_300_000;
+
+/// A [`Route`] without its interval.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct KeyRoute<'a> {
+    pub range: RangeId,
+    pub number: EpochNumber,
+    pub nodes: &'a [NodeId],
+}
+
+impl<'a> From<&'a Route> for KeyRoute<'a> {
+    fn from(route: &'a Route) -> Self {
+        Self { range: route.range, number: route.number, nodes: &route.nodes }
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct NodeContext {
@@ -41,6 +57,8 @@ pub(crate) struct NodeContext {
     wall_clock: WallClock,
     metadata: Metadata,
     directory: Directory,
+    /// The content of the [`KeyRoute`] of each key in `directory`.
+    flat_routes: FlatIntervals<(RangeId, EpochNumber, SmallVec<[NodeId; 6]>)>,
     /// The routes that peers have reported since the directory last changed.
     route_hints: IntervalMap<Route>,
     overlay: Overlay,
@@ -100,6 +118,22 @@ impl NodeContext {
     pub fn find_route(&self, key: &[u8]) -> Option<&Route> {
         let routes = self.route_hints.find(key).into_iter().chain(self.directory.find_route(key));
         routes.max_by_key(|route| route.number)
+    }
+
+    /// Like [`Self::find_route`], from a flat copy. Each replica needs this for every other key of a transaction.
+    pub fn find_key_route(&self, key: &[u8]) -> Option<KeyRoute<'_>> {
+        let iter_segments = || {
+            self.directory.iter_route_segments().map(|(keys, route)| {
+                (keys, (route.range, route.number, SmallVec::from_slice(&route.nodes)))
+            })
+        };
+        let segment_count = self.directory.get_route_segment_count();
+        let Some(listed) = self.flat_routes.find(key, segment_count, iter_segments) else {
+            return self.find_route(key).map(KeyRoute::from);
+        };
+        let listed = listed.map(|&(range, number, ref nodes)| KeyRoute { range, number, nodes });
+        let hint = self.route_hints.find(key).map(KeyRoute::from);
+        hint.into_iter().chain(listed).max_by_key(|route| route.number)
     }
 
     pub fn get_route_position(&self, key: &[u8]) -> RoutePosition {
@@ -251,6 +285,7 @@ impl NodeContext {
             wall_clock: WallClock::default(),
             metadata,
             directory: Directory::default(),
+            flat_routes: FlatIntervals::default(),
             route_hints: IntervalMap::default(),
             overlay: Overlay::default(),
             capacity: Capacity::default(),
@@ -305,6 +340,7 @@ impl NodeContext {
     /// Starts from the node list that the replayed metadata holds.
     pub fn restore_directory(&mut self) {
         self.directory = self.metadata.directory.clone();
+        self.flat_routes = FlatIntervals::default();
         self.rebuild_overlay();
         let nodes = self.directory.iter_nodes();
         self.outbox
@@ -342,6 +378,9 @@ impl NodeContext {
     /// Merges `delta` into the directory. Returns whether the node list or the configuration log's route has changed.
     pub fn apply_directory_delta(&mut self, delta: DirectoryDelta) -> bool {
         let old_version = self.directory.get_version();
+        if delta.iter_routes().next().is_some() {
+            self.flat_routes = FlatIntervals::default();
+        }
         self.directory.apply_delta(delta);
         if self.directory.get_version() > old_version {
             self.route_hints = IntervalMap::default();

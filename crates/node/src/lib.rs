@@ -48,6 +48,7 @@ mod events;
 mod execution;
 mod execution_task;
 mod expiry;
+mod flat_intervals;
 mod format;
 mod job;
 mod log_buffer;

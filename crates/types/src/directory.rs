@@ -169,6 +169,16 @@ impl Directory {
         self.key_routes.iter().map(|(_, route)| &route.value)
     }
 
+    /// Iterates in key order over the routes of the key ranges, each with the keys for which it is the newest.
+    pub fn iter_route_segments(&self) -> impl Iterator<Item = (&KeyInterval, &Route)> {
+        self.key_routes.iter().map(|(keys, route)| (keys, &route.value))
+    }
+
+    /// Returns the length of [`Self::iter_route_segments`].
+    pub fn get_route_segment_count(&self) -> usize {
+        self.key_routes.get_segment_count()
+    }
+
     /// Iterates in key order over the routes that have a key in `interval`.
     pub fn iter_overlapping_routes<'a>(
         &'a self,

@@ -1,29 +1,15 @@
 //! Finds the local replica of a key, once per request.
 
-use std::cell::{Cell, OnceCell};
-
 use epochkv_consensus::{KeyInterval, RangeId};
 use epochkv_control::IntervalMap;
 
-/// The first 24 bytes of a key, padded with zeros. A lower head implies a lower key.
-type Head = [u64; 3];
+use crate::flat_intervals::FlatIntervals;
 
-fn get_head(key: &[u8]) -> Head {
-    let mut bytes = [0; size_of::<Head>()];
-    let size = key.len().min(bytes.len());
-    bytes[..size].copy_from_slice(&key[..size]);
-    std::array::from_fn(|index| u64::from_be_bytes(bytes.as_chunks().0[index]))
-}
-
-/// An [`IntervalMap`] with a flat copy, whose search reads a third of the cache lines and compares only integers.
+/// An [`IntervalMap`] with a flat copy.
 #[derive(Debug, Default)]
 pub(super) struct KeyIndex {
     map: IntervalMap<RangeId>,
-    /// The ascending heads at which the range changes, each with the range of the keys above it. The configuration log,
-    /// which has no keys, stands for no range.
-    boundaries: OnceCell<Vec<(Head, RangeId)>>,
-    /// The searches of `map` since its last change. The copy waits for as many as it costs, so changes stay cheap.
-    search_count: Cell<usize>,
+    flat_copy: FlatIntervals<RangeId>,
 }
 
 impl KeyIndex {
@@ -36,24 +22,15 @@ impl KeyIndex {
     }
 
     fn get_map_mut(&mut self) -> &mut IntervalMap<RangeId> {
-        (self.boundaries, self.search_count) = Default::default();
+        self.flat_copy = FlatIntervals::default();
         &mut self.map
     }
 
     /// Returns the range of `key`. `range_count` is about the count of intervals.
     pub fn find(&self, key: &[u8], range_count: usize) -> Option<RangeId> {
-        if self.boundaries.get().is_none()
-            && self.search_count.replace(self.search_count.get() + 1) < range_count
-        {
-            return self.map.find(key).copied();
-        }
-        let (boundaries, head) =
-            (self.boundaries.get_or_init(|| self.list_boundaries()), get_head(key));
-        let index = boundaries.partition_point(|(other, _)| *other < head);
-        if boundaries.get(index).is_some_and(|(other, _)| *other == head) {
-            return self.map.find(key).copied();
-        }
-        Some(boundaries[index.checked_sub(1)?].1).filter(|&id| id != RangeId::CONFIGURATION)
+        let iter_intervals = || self.map.iter().map(|(interval, &id)| (interval, id));
+        let id = self.flat_copy.find(key, range_count, iter_intervals);
+        id.unwrap_or_else(|| self.map.find(key)).copied()
     }
 
     /// Iterates in key order over the ranges that have a key in `interval`.
@@ -62,19 +39,6 @@ impl KeyIndex {
         interval: &KeyInterval,
     ) -> impl Iterator<Item = RangeId> + use<'a> {
         self.map.iter_overlapping(interval).map(|(_, &id)| id)
-    }
-
-    fn list_boundaries(&self) -> Vec<(Head, RangeId)> {
-        let mut boundaries = Vec::<(Head, RangeId)>::new();
-        for (interval, &id) in self.map.iter() {
-            let end = interval.end.as_ref().map(|end| (end, RangeId::CONFIGURATION));
-            for (key, id) in [(&interval.start, id)].into_iter().chain(end) {
-                let head = get_head(key);
-                boundaries.pop_if(|(last, _)| *last == head);
-                boundaries.push((head, id));
-            }
-        }
-        boundaries
     }
 }
 
@@ -108,7 +72,7 @@ mod tests {
                 for key in &keys {
                     prop_assert_eq!(index.find(key, 2), index.map.find(key).copied());
                 }
-                prop_assert!(index.boundaries.get().is_some());
+                prop_assert!(index.flat_copy.is_built());
             }
         }
     }

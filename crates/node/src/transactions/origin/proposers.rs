@@ -9,7 +9,7 @@ use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
 use super::NodeParts;
-use crate::context::NodeContext;
+use crate::context::{KeyRoute, NodeContext};
 use crate::format::TransactionMessage;
 use crate::range::RangeTable;
 
@@ -20,13 +20,7 @@ const QUERIES_PER_BROADCAST: u32 = 2;
 /// How long the proposer of an unused range is kept.
 const RETENTION_US: u64 = 600_000_000;
 
-/// The latest known range of a key.
-struct KeyRoute<'a> {
-    range: RangeId,
-    number: EpochNumber,
-    nodes: &'a [NodeId],
-}
-
+/// Returns the latest known range of `key`.
 fn find_route<'a>(
     key: &[u8],
     ranges: &'a RangeTable,
@@ -37,13 +31,7 @@ fn find_route<'a>(
         number: range.get_epoch().route_number,
         nodes: &range.data.nodes,
     });
-    let route = context.find_route(key);
-    let recorded = route.map(|route| KeyRoute {
-        range: route.range,
-        number: route.number,
-        nodes: &route.nodes,
-    });
-    recorded.into_iter().chain(local).max_by_key(|route| route.number)
+    context.find_key_route(key).into_iter().chain(local).max_by_key(|route| route.number)
 }
 
 fn is_usable(node: NodeId, context: &NodeContext) -> bool {

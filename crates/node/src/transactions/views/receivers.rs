@@ -29,13 +29,13 @@ pub(super) fn find_members<'a>(
     ranges: &'a RangeTable,
     context: &'a NodeContext,
 ) -> &'a [NodeId] {
-    let route = context.find_route(key);
+    let route = context.find_key_route(key);
     let is_local = route.is_none_or(|route| route.nodes.contains(&context.get_own_id()));
     let local = is_local.then(|| ranges.find(ranges.find_id_by_key(key)?)).flatten();
     match (local, route) {
-        (Some(range), Some(route)) if route.number > range.get_epoch().route_number => &route.nodes,
+        (Some(range), Some(route)) if route.number > range.get_epoch().route_number => route.nodes,
         (Some(range), _) => &range.data.nodes,
-        (None, route) => route.map_or(&[], |route| &route.nodes),
+        (None, route) => route.map_or(&[], |route| route.nodes),
     }
 }
 
