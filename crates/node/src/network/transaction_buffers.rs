@@ -6,25 +6,45 @@ use rustc_hash::FxHashMap;
 use crate::encoding::encode_into;
 use crate::format::TransactionMessage;
 
+/// The capacity with which a buffer starts. It saves the reallocations of a usual flush.
+const INITIAL_BUFFER_BYTES: usize = 1_024;
+
 #[derive(Debug, Default)]
-pub(crate) struct TransactionBuffers(FxHashMap<NodeId, Vec<u8>>);
+pub(crate) struct TransactionBuffers {
+    buffers: FxHashMap<NodeId, Vec<u8>>,
+    /// The last message of [`Self::push_to_all`].
+    encoded: Vec<u8>,
+}
+
+fn create_buffer() -> Vec<u8> {
+    Vec::with_capacity(INITIAL_BUFFER_BYTES)
+}
 
 impl TransactionBuffers {
     pub fn push_message(&mut self, target: NodeId, message: &TransactionMessage) {
-        encode_into(message, self.0.entry(target).or_default());
+        encode_into(message, self.buffers.entry(target).or_insert_with(create_buffer));
+    }
+
+    /// Encodes `message` once for all `targets`.
+    pub fn push_to_all(&mut self, targets: &[NodeId], message: &TransactionMessage) {
+        self.encoded.clear();
+        encode_into(message, &mut self.encoded);
+        for &target in targets {
+            self.buffers.entry(target).or_insert_with(create_buffer).extend(&self.encoded);
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.buffers.is_empty()
     }
 
     /// Removes the encoded messages for `target`.
     pub fn take_messages(&mut self, target: NodeId) -> Option<Vec<u8>> {
-        self.0.remove(&target)
+        self.buffers.remove(&target)
     }
 
     /// Removes the encoded messages for all targets.
     pub fn take_all_messages(&mut self) -> Vec<(NodeId, Vec<u8>)> {
-        self.0.drain().collect()
+        self.buffers.drain().collect()
     }
 }

@@ -170,7 +170,7 @@ impl KeyView {
 }
 
 fn send_to_all(targets: &NodeList, message: &TransactionMessage, context: &mut NodeContext) {
-    targets.iter().for_each(|&target| context.send_transaction_message(target, message));
+    context.transaction_buffers.push_to_all(targets, message);
 }
 
 impl Views {
@@ -187,7 +187,7 @@ impl Views {
         parts: &NodeParts,
     ) -> NodeList {
         let keys = keys.iter().map(AsRef::as_ref);
-        self.get_range_mut(range).receivers.list_members(keys, parts.ranges, parts.context)
+        self.receivers.list_members(&self.ranges[&range].senders, keys, parts)
     }
 
     /// Appends `entry` to the view `id`. Returns whether it has an attempt, whose origin then gets the result.
@@ -297,8 +297,7 @@ impl Views {
         part.stage = stage;
         let entry = view.queue.get_entry(position);
         let (attempt, range) = (entry.number.attempt, view.range);
-        let receivers = &mut self.ranges.get_mut(&range).expect("a view has a range").receivers;
-        if receivers.contains(attempt.origin_node, context)
+        if self.receivers.contains(&self.ranges[&range].senders, attempt.origin_node, context)
             && let Some(report) = view.create_report(position, evaluation)
         {
             context
@@ -334,7 +333,7 @@ impl Views {
 
     fn send_report(&mut self, range: RangeId, report: PartReport, context: &mut NodeContext) {
         let origin = report.attempt.origin_node;
-        if self.get_range_mut(range).receivers.contains(origin, context) {
+        if self.receivers.contains(&self.ranges[&range].senders, origin, context) {
             context.send_transaction_message(origin, &TransactionMessage::Report(report));
         }
     }

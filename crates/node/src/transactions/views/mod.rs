@@ -31,7 +31,7 @@ use slab::Slab;
 
 use self::attempts::AttemptTable;
 use self::key_view::{KeyView, QueuedPart};
-use self::receivers::Receivers;
+use self::receivers::{Receivers, Senders, list_senders};
 use self::waiters::{Waiter, WaitingScan};
 use super::NodeParts;
 use crate::context::NodeContext;
@@ -50,7 +50,7 @@ struct RangeViews {
     keys: FxHashMap<InlineKey, ViewId>,
     /// The inputs that wait for the sync of a log position, and those behind them.
     held_inputs: VecDeque<(LogPosition, ViewInput)>,
-    receivers: Receivers,
+    senders: Senders,
     scans: Slab<WaitingScan>,
     /// Whether this node proposes the `Settle` commands.
     is_coordinator: bool,
@@ -61,6 +61,7 @@ pub(crate) struct Views {
     ranges: FxHashMap<RangeId, RangeViews>,
     views: Slab<KeyView>,
     attempts: AttemptTable,
+    receivers: Receivers,
     /// The views that may have an entry to evaluate or a request to answer.
     changed_views: Vec<ViewId>,
     /// The ranges with held inputs.
@@ -276,6 +277,7 @@ impl Views {
     /// Runs at each tick, ahead of the polls. Unless it `drains`, the `Settle` commands leave the queues as they are.
     pub fn handle_tick(&mut self, drains: bool, parts: &mut NodeParts) {
         self.advance(parts);
+        self.receivers.handle_tick(parts.context.get_time_us());
         for id in Vec::from_iter(self.ranges.keys().copied()) {
             self.check_range(id, parts);
         }
@@ -293,8 +295,11 @@ impl Views {
         let store = range.and_then(|range| range.data.durable.state.find_store());
         let is_full = store.is_some_and(|store| store.get_unsettled_bytes() >= MAX_UNSETTLED_BYTES);
         let views = self.get_range_mut(id);
-        let has_lost_sender =
-            range.is_some_and(|range| views.receivers.update_senders(range, parts.context));
+        // The receivers of a member that has stopped sending may lack recent votes.
+        let has_lost_sender = range.is_some_and(|range| {
+            let previous = std::mem::replace(&mut views.senders, list_senders(range, parts.context));
+            previous.iter().any(|node| !views.senders.contains(node))
+        });
         let (is_ended, is_idle) = (range.is_none(), views.keys.is_empty());
         if range.is_some_and(|range| range.data.queues.is_full != is_full) {
             parts.ranges.find_mut(id).expect("it was just found").data.queues.is_full = is_full;
@@ -326,7 +331,7 @@ impl RangeViews {
     fn new(id: RangeId, parts: &NodeParts) -> Self {
         let mut views = Self::default();
         if let Some(range) = parts.ranges.find(id) {
-            views.receivers.update_senders(range, parts.context);
+            views.senders = list_senders(range, parts.context);
             views.is_coordinator =
                 range.get_role().find_named_index() == Some(range.get_epoch().coordinator);
         }

@@ -7,20 +7,28 @@ use smallvec::SmallVec;
 
 use crate::context::NodeContext;
 use crate::range::{Range, RangeTable};
+use crate::transactions::NodeParts;
 
 /// The count of members that send to a region without one.
 const REMOTE_SENDER_COUNT: usize = 2;
 /// How long a decision is kept. Round trips and regions become known after the first one.
 const DECISION_LIFETIME_US: u64 = 1_000_000;
 
-pub(super) type NodeList = SmallVec<[NodeId; 4]>;
+pub(super) type NodeList = SmallVec<[NodeId; 10]>;
 
+/// The named members of a range that this node does not suspect.
+pub(super) type Senders = SmallVec<[NodeId; MAX_MEMBERS]>;
+
+/// Whether this node sends to each target. Ranges with the same senders share that, so it stays in the cache.
 #[derive(Debug, Default)]
 pub(super) struct Receivers {
-    /// The named members that this node does not suspect.
-    senders: SmallVec<[NodeId; MAX_MEMBERS]>,
-    decisions: FxHashMap<NodeId, bool>,
+    decisions: FxHashMap<Senders, FxHashMap<NodeId, bool>>,
     decided_at_us: u64,
+}
+
+pub(super) fn list_senders(range: &Range, context: &NodeContext) -> Senders {
+    let named = range.data.named_members.iter().map(|index| range.data.nodes[usize::from(index)]);
+    named.filter(|&node| !context.links.is_suspected(node)).collect()
 }
 
 /// Returns the latest known members of the range of `key`.
@@ -40,35 +48,39 @@ pub(super) fn find_members<'a>(
 }
 
 impl Receivers {
-    /// Runs at each tick. Returns whether a member has stopped sending, whose receivers may lack recent votes.
-    pub fn update_senders(&mut self, range: &Range, context: &NodeContext) -> bool {
-        let named =
-            range.data.named_members.iter().map(|index| range.data.nodes[usize::from(index)]);
-        let senders = SmallVec::from_iter(named.filter(|&node| !context.links.is_suspected(node)));
-        let has_lost_sender = self.senders.iter().any(|node| !senders.contains(node));
-        let now_us = context.get_time_us();
-        if senders != self.senders || now_us > self.decided_at_us + DECISION_LIFETIME_US {
-            self.decisions.clear();
-            (self.senders, self.decided_at_us) = (senders, now_us);
+    pub fn handle_tick(&mut self, now_us: u64) {
+        if now_us > self.decided_at_us + DECISION_LIFETIME_US {
+            (self.decisions, self.decided_at_us) = (FxHashMap::default(), now_us);
         }
-        has_lost_sender
     }
 
-    /// Returns whether this replica sends to `target`.
-    pub fn contains(&mut self, target: NodeId, context: &NodeContext) -> bool {
-        *self.decisions.entry(target).or_insert_with(|| is_sender(&self.senders, target, context))
+    /// Returns a test of whether this node, as one of `senders`, sends to a target.
+    fn create_filter(
+        &mut self,
+        senders: &Senders,
+        context: &NodeContext,
+    ) -> impl FnMut(NodeId) -> bool {
+        let decisions = self.decisions.entry(Senders::from_slice(senders)).or_default();
+        move |target| {
+            *decisions.entry(target).or_insert_with(|| is_sender(senders, target, context))
+        }
     }
 
-    /// Returns the members of the ranges of `keys` to which this replica sends, each once.
+    /// Returns whether this node, as one of `senders`, sends to `target`.
+    pub fn contains(&mut self, senders: &Senders, target: NodeId, context: &NodeContext) -> bool {
+        self.create_filter(senders, context)(target)
+    }
+
+    /// Returns the members of the ranges of `keys` to which this node sends as one of `senders`, each once.
     pub fn list_members<'a>(
         &mut self,
+        senders: &Senders,
         keys: impl Iterator<Item = &'a [u8]>,
-        ranges: &RangeTable,
-        context: &NodeContext,
+        NodeParts { ranges, context, .. }: &NodeParts,
     ) -> NodeList {
-        let mut targets = NodeList::new();
+        let (mut targets, mut is_receiver) = (NodeList::new(), self.create_filter(senders, context));
         for &node in keys.flat_map(|key| find_members(key, ranges, context)) {
-            if !targets.contains(&node) && self.contains(node, context) {
+            if is_receiver(node) && !targets.contains(&node) {
                 targets.push(node);
             }
         }
