@@ -6,9 +6,11 @@
 //! | `proposer` | The parts that wait for their stamps |
 //! | `proposer_queries` | The origins that wait for a local range |
 //! | `views` | The votes, the answers and the settlement of the queues at voting replicas |
+//! | `inquiry_budget` | The rate limit of the inquiries of origins and views |
 //! | `snapshots` | The pause of draining |
 //! | `transport` | Batched, lossy delivery to any node |
 
+mod inquiry_budget;
 mod origin;
 mod proposer;
 mod proposer_queries;

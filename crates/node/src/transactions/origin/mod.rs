@@ -31,6 +31,7 @@ use self::lead::LeadTable;
 use self::proposers::{NoProposer, ProposerTable, report_unrouted_key};
 pub(super) use self::reports::VoidPart;
 use super::NodeParts;
+use super::inquiry_budget::InquiryBudget;
 use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::{MAX_LEAD_US, PartSubmission, TransactionMessage};
@@ -102,6 +103,7 @@ pub(super) struct Origin {
     ready: Vec<u64>,
     proposers: ProposerTable,
     leads: LeadTable,
+    inquiries: InquiryBudget,
     sold_out_keys: SoldOutKeys,
     /// The sum of [`PendingTransaction::result_bytes`].
     result_bytes: usize,

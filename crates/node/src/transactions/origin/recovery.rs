@@ -14,8 +14,6 @@ use crate::requests::get_attempt_timeout_us;
 
 /// The shortest time from a stamp to the first inquiry. It exceeds a commit in the slowest protocol.
 const MIN_INQUIRY_DELAY_US: u64 = 350_000;
-/// Under overload every part is overdue, and an inquiry for each would sustain that.
-const MAX_INQUIRIES_PER_TICK: usize = 1_024;
 
 impl PendingTransaction {
     /// Asks about one part of the attempt at `index`, if that is awaited. Every other inquiry goes to the nearest member,
@@ -106,24 +104,17 @@ impl Origin {
             .backoff
             .scale_duration(MIN_INQUIRY_DELAY_US)
             .max(self.mean_latency_us * 3 / 2);
-        let (timeout_us, mut inquiry_count) = (get_attempt_timeout_us(parts.context), 0);
+        let (timeout_us, mut overdue) = (get_attempt_timeout_us(parts.context), Vec::new());
         let (mut ended, mut postponed, mut silent) = (Vec::new(), Vec::new(), Vec::new());
-        for (&counter, pending) in &mut self.transactions {
+        for (&counter, pending) in &self.transactions {
             if parts.requests.find_request(pending.request_number).is_none() {
                 ended.push(counter);
                 continue;
             }
             postponed.extend((pending.phase == Phase::Postponed).then_some(counter));
-            for index in 0..pending.attempts.len() {
-                if now_us > pending.attempts[index].due_at_us + inquiry_delay_us
-                    && inquiry_count < MAX_INQUIRIES_PER_TICK
-                {
-                    let part_indexes = 0..pending.keys.len();
-                    inquiry_count += part_indexes
-                        .map(|part_index| pending.inquire_about_part(index, part_index, parts))
-                        .sum::<usize>();
-                    pending.attempts[index].inquiry_count += 1;
-                }
+            for (index, attempt) in pending.attempts.iter().enumerate() {
+                let order = (attempt.inquiry_count, attempt.stamp, counter, index);
+                overdue.extend((now_us > attempt.due_at_us + inquiry_delay_us).then_some(order));
             }
             let Some(attempt) =
                 pending.attempts.last().filter(|attempt| now_us > attempt.due_at_us + timeout_us)
@@ -136,6 +127,17 @@ impl Origin {
             silent.extend(silent_index.map(|index| {
                 (pending.create_attempt(attempt.stamp, parts.context), pending.keys[index].clone())
             }));
+        }
+        overdue.sort_unstable();
+        for (_, _, counter, index) in overdue {
+            if !self.inquiries.has_capacity(now_us) {
+                break;
+            }
+            let pending = self.transactions.get_mut(&counter).expect("it was just found");
+            let counts = (0..pending.keys.len())
+                .map(|part_index| pending.inquire_about_part(index, part_index, parts));
+            self.inquiries.record_inquiries(counts.sum(), now_us);
+            pending.attempts[index].inquiry_count += 1;
         }
         ended.into_iter().for_each(|counter| _ = self.remove_transaction(counter));
         postponed

@@ -12,6 +12,7 @@ use super::settlement::{is_serving, submit_settle};
 use super::{ViewId, Views};
 use crate::format::TransactionMessage;
 use crate::transactions::NodeParts;
+use crate::transactions::inquiry_budget::InquiryBudget;
 
 /// The time from the execution of a part to the first inquiry about a missing vote, and from that to the second.
 pub(super) const INQUIRY_DELAY_US: u64 = 250_000;
@@ -29,6 +30,7 @@ fn send_inquiries(
     state: &mut AttemptState,
     known_parts: PartSet,
     (key, other_keys): (&[u8], &[Bytes]),
+    budget: &mut InquiryBudget,
     parts: &mut NodeParts,
 ) {
     let QueuedPart { index: own_index, count, .. } = QueuedPart::from_other_keys(key, other_keys);
@@ -37,6 +39,7 @@ fn send_inquiries(
             continue;
         };
         let context = &mut *parts.context;
+        budget.record_inquiries(1, context.get_time_us());
         let members = find_members(&key, parts.ranges, context).iter().copied();
         let mut members =
             NodeList::from_iter(members.filter(|&node| !context.links.is_suspected(node)));
@@ -58,22 +61,45 @@ fn send_inquiries(
     state.inquiry_count += 1;
 }
 
+/// A queued part whose attempt lacks a vote. The longest overdue one is the lowest.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct OverduePart {
+    due_at_us: u64,
+    attempt: Attempt,
+    view: ViewId,
+    position: ViewPosition,
+}
+
 impl Views {
-    /// Asks for the overdue votes of the `undecided` parts of the view `id`.
-    pub(super) fn ask_for_votes(
+    /// Notes which of the `undecided` parts of the view `id` have overdue votes.
+    pub(super) fn collect_overdue_parts(
         &mut self,
         id: ViewId,
         undecided: &[ViewPosition],
-        parts: &mut NodeParts,
+        now_us: u64,
     ) {
-        let (view, now_us) = (&self.views[id], parts.context.get_time_us());
         for &position in undecided {
-            let attempt = view.queue.get_entry(position).number.attempt;
+            let attempt = self.views[id].queue.get_entry(position).number.attempt;
             let state = self.attempts.get_mut(attempt);
-            if now_us >= state.next_inquiry_us.max(state.executed_at_us + INQUIRY_DELAY_US) {
-                let keys = (&view.key[..], &view.list_other_keys(position)[..]);
-                send_inquiries(attempt, state, state.voted_parts, keys, parts);
+            let due_at_us = state.next_inquiry_us.max(state.executed_at_us + INQUIRY_DELAY_US);
+            let part = OverduePart { due_at_us, attempt, view: id, position };
+            self.overdue_parts.extend((now_us >= due_at_us).then_some(part));
+        }
+    }
+
+    /// Asks for the votes of the overdue parts, as far as the budget reaches. The next visits find the others again.
+    pub(super) fn ask_for_votes(&mut self, parts: &mut NodeParts) {
+        let (mut overdue, now_us) =
+            (std::mem::take(&mut self.overdue_parts), parts.context.get_time_us());
+        overdue.sort_unstable();
+        overdue.dedup_by_key(|part| part.attempt);
+        for OverduePart { attempt, view, position, .. } in overdue {
+            if !self.vote_inquiries.has_capacity(now_us) {
+                return;
             }
+            let (view, state) = (&self.views[view], self.attempts.get_mut(attempt));
+            let keys = (&view.key[..], &view.list_other_keys(position)[..]);
+            send_inquiries(attempt, state, state.voted_parts, keys, &mut self.vote_inquiries, parts);
         }
     }
 
@@ -84,19 +110,21 @@ impl Views {
         attempts: &[Attempt],
         parts: &mut NodeParts,
     ) {
-        let view = &self.views[id];
-        let store =
-            parts.ranges.find(view.range).and_then(|range| range.data.durable.state.find_store());
+        let (view, now_us) = (&self.views[id], parts.context.get_time_us());
+        let range =
+            parts.ranges.find(view.range).filter(|_| self.outcome_inquiries.has_capacity(now_us));
+        let store = range.and_then(|range| range.data.durable.state.find_store());
         for (attempt, retained) in
             store.map(|store| store.list_retained_outcomes(&view.key)).unwrap_or_default()
         {
-            if attempts.binary_search(&attempt).is_ok() {
+            if self.outcome_inquiries.has_capacity(now_us) && attempts.binary_search(&attempt).is_ok() {
                 let state = self.attempts.get_mut(attempt);
                 send_inquiries(
                     attempt,
                     state,
                     state.settled_parts,
                     (&view.key, &retained.other_keys),
+&mut self.outcome_inquiries,
                     parts,
                 );
             }

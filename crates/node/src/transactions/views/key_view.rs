@@ -19,6 +19,9 @@ use crate::context::NodeContext;
 use crate::format::{PartId, PartReport, PartStatus, TransactionMessage};
 use crate::transactions::NodeParts;
 
+/// The most undecided parts that one visit handles, so that a tick does not grow with the backlog of a key.
+const MAX_VISITED_PART_COUNT: usize = 1_024;
+
 /// How much of a part's evaluation has been announced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum ReportStage {
@@ -65,6 +68,8 @@ pub(super) struct KeyView {
     pub deadline_ms: Option<u64>,
     /// The count of the voting parts whose outcome is unknown.
     pub undecided_count: usize,
+    /// No earlier position has such a part.
+    undecided_start: ViewPosition,
     /// Whether it is in [`Views::changed_views`].
     is_changed: bool,
 }
@@ -82,6 +87,7 @@ impl KeyView {
             schedule,
             deadline_ms: None,
             undecided_count: 0,
+            undecided_start: 0,
             is_changed: false,
         }
     }
@@ -93,7 +99,28 @@ impl KeyView {
     pub fn restart_queue(&mut self, state: ReadResult) {
         let positions = self.queue.get_positions();
         assert!(positions.is_empty(), "the queue of {:?} starts at {positions:?}", self.key);
-        self.queue = QueueView::new(state);
+        (self.queue, self.undecided_start) = (QueueView::new(state), 0);
+    }
+
+    /// Returns the first [`MAX_VISITED_PART_COUNT`] voting parts whose outcome is unknown.
+    pub fn list_undecided(&mut self) -> Vec<ViewPosition> {
+        let positions = self.queue.get_positions();
+        let is_undecided = |&position: &ViewPosition| {
+            self.queue.get_entry(position).knowledge.find_outcome().is_none()
+                && self.find_voting_part(position).is_some()
+        };
+        let start = self.undecided_start.max(positions.start);
+        let newest_first = (start..positions.end).rev().filter(is_undecided);
+        // A few undecided parts are usually the newest, and the others have left the cache.
+        let undecided = if self.undecided_count <= MAX_VISITED_PART_COUNT {
+            let mut undecided = Vec::from_iter(newest_first.take(self.undecided_count));
+            undecided.reverse();
+            undecided
+        } else {
+            newest_first.rev().take(MAX_VISITED_PART_COUNT).collect()
+        };
+        self.undecided_start = undecided.first().copied().unwrap_or(positions.end);
+        undecided
     }
 
     /// Returns the entry at `position`, if it is a part that votes.

@@ -30,10 +30,12 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::attempts::AttemptTable;
+use self::inquiries::OverduePart;
 use self::key_view::{KeyView, QueuedPart};
 use self::receivers::{Receivers, Senders, list_senders};
 use self::waiters::{Waiter, WaitingScan};
 use super::NodeParts;
+use super::inquiry_budget::InquiryBudget;
 use crate::context::NodeContext;
 use crate::format::TransactionMessage;
 use crate::state_events::{UnsettledKey, ViewEvent, ViewInput};
@@ -70,6 +72,10 @@ pub(crate) struct Views {
     held_answers: VecDeque<(LogPosition, NodeId, TransactionMessage)>,
     /// The views to visit, by time. An entry counts only if the view still has that time.
     visits: BTreeMap<u64, Vec<ViewId>>,
+    /// The parts with overdue votes that the visits of this tick have found.
+    overdue_parts: Vec<OverduePart>,
+    vote_inquiries: InquiryBudget,
+    outcome_inquiries: InquiryBudget,
     /// The highest attempt that the next tick fences on each key.
     fences: BTreeMap<Bytes, Attempt>,
     /// The views with a [`KeyView::deadline_ms`].
@@ -282,6 +288,7 @@ impl Views {
             self.check_range(id, parts);
         }
         self.visit_views(drains, parts);
+        self.ask_for_votes(parts);
         self.propose_fences(parts);
         self.attempts.remove_unused(parts.context.get_time_us());
         if self.ranges.is_empty() && self.views.capacity() > 0 {

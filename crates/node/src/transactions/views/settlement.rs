@@ -142,17 +142,10 @@ impl Views {
     }
 
     fn visit_view(&mut self, id: ViewId, drains: bool, parts: &mut NodeParts) {
-        let (view, now_us) = (&self.views[id], parts.context.get_time_us());
-        let is_undecided = |&position: &ViewPosition| {
-            view.queue.get_entry(position).knowledge.find_outcome().is_none()
-                && view.find_voting_part(position).is_some()
-        };
-        let newest_first = view.queue.get_positions().rev().filter(is_undecided);
-        let mut undecided = Vec::from_iter(newest_first.take(view.undecided_count));
-        undecided.reverse();
+        let (undecided, now_us) = (self.views[id].list_undecided(), parts.context.get_time_us());
         self.detect_stall(id, undecided.first().copied(), parts);
         if !undecided.is_empty() {
-            self.ask_for_votes(id, &undecided, parts);
+            self.collect_overdue_parts(id, &undecided, now_us);
             self.views[id].queue.add_repetition_budget(undecided.len());
             self.mark_changed(id);
             self.schedule_visit(id, now_us + VISIT_RESOLUTION_US);
