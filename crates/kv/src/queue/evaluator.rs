@@ -13,7 +13,7 @@ use crate::evaluation::{
     ValueBuffer, answer_duplicate, collect_batch_results, describe_state, evaluate_change,
     evaluate_part,
 };
-use crate::payload::{Change, CommandView, OperationView, PartView, PayloadView};
+use crate::payload::{Change, CommandView, OperationView, PartOperationView, PartView, PayloadView};
 use crate::{Attempt, AttemptOutcome, CommandOutcome, ReadResult, WriteResult, WriteStatus};
 
 type KnowledgeSource<'a> = &'a dyn Fn(Attempt) -> AttemptKnowledge;
@@ -30,6 +30,31 @@ enum IdUse {
     Undecided,
 }
 
+/// What a part does to its key if it is applied. With this, the cursor passes the part without another evaluation.
+#[derive(Clone, Debug)]
+pub(super) enum PartEffect {
+    /// It has voted no.
+    Nothing,
+    /// It adds this to a counter.
+    Addition(i64),
+    /// It leaves this state.
+    State(Box<ReadResult>),
+}
+
+impl PartEffect {
+    /// Returns the effect of `part`, which has `vote`. `new_state` is known at the cursor.
+    fn from_vote(part: &PartView, vote: Vote, new_state: Option<ReadResult>) -> Option<Self> {
+        match (vote, &part.operations[..]) {
+            _ if part.returns_values || part.find_voting_attempt().is_none() => None,
+            (Vote::No, _) => Some(Self::Nothing),
+            (_, [PartOperationView { change: Change::Add(addition), is_required: true }]) => {
+                Some(Self::Addition(addition.delta))
+            }
+            _ => new_state.map(|state| Self::State(state.into())),
+        }
+    }
+}
+
 /// What is known about one entry.
 #[derive(Clone, Debug, Default)]
 pub struct EntryEvaluation {
@@ -43,6 +68,10 @@ pub struct EntryEvaluation {
     pub state_after: Option<ReadResult>,
     /// Whether this is a part that votes, and whose outcome is unknown.
     pub awaits_outcome: bool,
+    /// Whether an earlier entry with one of its request IDs is undecided.
+    pub(super) awaits_id: bool,
+    /// For a fresh part that has voted and returns no values, unless the cursor passes it.
+    pub(super) effect: Option<PartEffect>,
     /// The state after each change of the key.
     pub(crate) changes: SmallVec<[ReadResult; 1]>,
     /// In the order of the request IDs, each with its index in the entry.
@@ -137,6 +166,7 @@ impl QueueEvaluator {
             .iter()
             .map(|queued| self.find_earlier_result(&queued.id, get_knowledge))
             .collect();
+        let awaits_id = earlier_results.is_none();
         match (&payload, &self.state, earlier_results) {
             (PayloadView::Part(part), _, Some(earlier_results)) => self.evaluate_part_entry(
                 entry,
@@ -149,7 +179,7 @@ impl QueueEvaluator {
                 StepExecutor { entry, earlier_results, state: state.clone(), evaluation }
                     .execute_payload(&payload)
             }
-            _ => self.defer_entry(entry, &payload, get_knowledge),
+            _ => EntryEvaluation { awaits_id, ..self.defer_entry(entry, &payload, get_knowledge) },
         }
     }
 
@@ -249,10 +279,12 @@ impl QueueEvaluator {
                     knowledge.unwrap_or_default(),
                     &mut evaluation,
                 );
+                evaluation.effect = vote.and_then(|vote| PartEffect::from_vote(part, vote, None));
                 vote
             }
         };
-        EntryEvaluation { vote: vote.filter(|_| attempt.is_some()), ..evaluation }
+        evaluation.vote = vote.filter(|_| attempt.is_some());
+        evaluation
     }
 
     /// Completes the `evaluation` of a `part` whose effect or result is undecided.
@@ -293,6 +325,7 @@ impl QueueEvaluator {
         match (vote, knowledge) {
             (Vote::Yes, AttemptKnowledge::Undecided) => {
                 self.defer_fresh_part(entry, part, Some(vote), knowledge, evaluation);
+                evaluation.effect = PartEffect::from_vote(part, vote, Some(new_state));
                 return vote;
             }
             (_, AttemptKnowledge::Decided(AttemptOutcome::Void)) => return vote,

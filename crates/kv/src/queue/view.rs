@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::bounds::{CounterBounds, find_early_vote};
+use super::evaluator::PartEffect;
 use super::{
     AttemptKnowledge, DrainedEntries, EntryEvaluation, EntryNumber, QueueEntry, QueueEvaluator,
     Vote, find_part_index,
@@ -25,7 +26,7 @@ const REPETITIONS_PER_INPUT: usize = 4;
 pub type ViewPosition = usize;
 
 /// What is known about the key after an entry.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum KeyPosition {
     BeyondCursor(Option<CounterBounds>),
     /// A state without an allocation, for the keys whose queues are long.
@@ -38,9 +39,11 @@ enum KeyPosition {
 
 impl KeyPosition {
     fn from_evaluation(evaluation: &EntryEvaluation) -> Self {
-        let Some(state) = &evaluation.state_after else {
-            return Self::BeyondCursor(evaluation.bounds_after);
-        };
+        let beyond_cursor = Self::BeyondCursor(evaluation.bounds_after);
+        evaluation.state_after.as_ref().map_or(beyond_cursor, Self::from_state)
+    }
+
+    fn from_state(state: &ReadResult) -> Self {
         let text = state.value.as_deref().filter(|_| state.lifetime.is_unlimited());
         let counter = text
             .and_then(parse_counter)
@@ -89,6 +92,7 @@ pub struct ViewEntry<Data> {
     shares_id: bool,
     /// The latest evaluation, if `shares_id`.
     evaluation: Option<Box<EntryEvaluation>>,
+    effect: Option<PartEffect>,
     after: KeyPosition,
 }
 
@@ -210,6 +214,7 @@ impl<Data> QueueView<Data> {
             data,
             shares_id: false,
             evaluation,
+            effect: None,
             after,
         });
         if self.entries.len() == 2 && self.id_positions.is_empty() {
@@ -247,6 +252,9 @@ impl<Data> QueueView<Data> {
             return false;
         }
         entry.knowledge = knowledge;
+        if entry.shares_id && position < self.evaluated_end {
+            self.outdated_positions.insert(position);
+        }
         // An entry behind the cursor decides whether the request ID of a later one is fresh.
         self.is_cursor_stale |= position <= self.cursor;
         self.are_bounds_stale = true;
@@ -273,17 +281,20 @@ impl<Data> QueueView<Data> {
     }
 
     /// Evaluates one entry about which more may be known, and returns that with its position. Returns `None` once the view is
-    /// current. Whatever an evaluation reports is final.
+    /// current. Whatever an evaluation reports is final. A part that has voted and returns no values may get no further one.
     pub fn evaluate_next_entry(&mut self) -> Option<(ViewPosition, EntryEvaluation)> {
         let position = self.select_next_entry()?;
-        let evaluation = self.compute_evaluation(position);
+        let mut evaluation = self.compute_evaluation(position);
         let is_passed = position < self.cursor;
         if position == self.cursor {
             self.is_cursor_stale = evaluation.state_after.is_some();
             self.cursor += usize::from(self.is_cursor_stale);
             self.are_bounds_stale |= position < self.evaluated_end;
         }
-        if evaluation.awaits_outcome && evaluation.vote.is_none() {
+        if self.get_entry(position).shares_id && !evaluation.awaits_id {
+            self.wake_later_uses(position);
+        }
+        if evaluation.awaits_outcome && evaluation.vote.is_none() && !evaluation.awaits_id {
             self.unvoted_end = self.unvoted_end.max(position + 1);
         }
         self.evaluated_end = self.evaluated_end.max(position + 1);
@@ -291,14 +302,58 @@ impl<Data> QueueView<Data> {
         entry.vote = entry.vote.or(evaluation.vote);
         entry.evaluation = entry.shares_id.then(|| Box::new(evaluation.clone()));
         if !is_passed {
+            entry.effect = evaluation.effect.take();
             entry.after = KeyPosition::from_evaluation(&evaluation);
         }
         Some((position, evaluation))
     }
 
+    /// Marks the next entry with each request ID of the one at `position` as outdated, unless it has voted. A pass over all
+    /// entries beyond the cursor would find it too, and a hot key nearly always has such an entry.
+    fn wake_later_uses(&mut self, position: ViewPosition) {
+        for hash in self.entries[position - self.start].entry.iter_id_hashes() {
+            let positions = self.id_positions.get(&hash).map_or(&[][..], |positions| positions);
+            let next = positions.get(positions.partition_point(|&other| other <= position));
+            self.outdated_positions.extend(next.filter(|&&next| {
+                (self.cursor..self.evaluated_end).contains(&next)
+                    && self.entries[next - self.start].vote.is_none()
+            }));
+        }
+    }
+
+    /// Returns the position after the entry at the cursor, if that follows from its last evaluation and its outcome.
+    fn find_decided_position(&self) -> Option<KeyPosition> {
+        let index = self.cursor - self.start;
+        let entry = self.entries.get(index).filter(|entry| !entry.shares_id)?;
+        let get_previous = || match index.checked_sub(1) {
+            Some(previous) => self.entries[previous].after.clone(),
+            None => KeyPosition::from_state(&self.state),
+        };
+        match (entry.effect.as_ref()?, entry.knowledge) {
+            (PartEffect::Nothing, _) => Some(get_previous()),
+            (_, AttemptKnowledge::Undecided) => None,
+            (PartEffect::State(state), AttemptKnowledge::Decided(AttemptOutcome::Applied)) => {
+                Some(KeyPosition::from_state(state))
+            }
+            (PartEffect::Addition(delta), AttemptKnowledge::Decided(AttemptOutcome::Applied)) => {
+                let KeyPosition::Counter { value, version } = get_previous() else { return None };
+                Some(KeyPosition::Counter { value: value + delta, version: version.checked_add(1)? })
+            }
+            _ => Some(get_previous()),
+        }
+    }
+
     fn select_next_entry(&mut self) -> Option<ViewPosition> {
         if let Some(position) = self.outdated_positions.pop_first() {
             return Some(position);
+        }
+        while self.is_cursor_stale
+            && let Some(after) = self.find_decided_position()
+        {
+            let entry = self.get_entry_mut(self.cursor);
+            (entry.after, entry.effect) = (after, None);
+            self.cursor += 1;
+            self.are_bounds_stale = true;
         }
         let end = self.get_positions().end;
         if self.is_cursor_stale && self.cursor < end {
