@@ -7,6 +7,7 @@
 mod steps;
 mod transaction;
 
+use smallvec::{SmallVec, smallvec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::codec::{Reader, Scratch, Writer, select_flag};
@@ -18,7 +19,7 @@ use crate::{
 };
 pub(crate) use steps::BatchView;
 pub use steps::encode_batch;
-pub(crate) use transaction::{PartOperationView, PartView};
+pub(crate) use transaction::{EncodedKeys, PartOperationView, PartView};
 pub use transaction::{encode_part, encode_settle};
 
 const KIND_MASK: u8 = 0x0f;
@@ -247,19 +248,19 @@ impl<'a> PayloadView<'a> {
     }
 
     /// Returns the request IDs that may get a record, each with whether its operation is a resolve.
-    pub fn list_recorded_ids(&self) -> Vec<(EncodedId<'a>, bool)> {
+    pub fn list_recorded_ids(&self) -> SmallVec<[(EncodedId<'a>, bool); 1]> {
         let get_id = |command: &CommandView<'a>| {
             (command.id, matches!(command.operation, OperationView::Resolve))
         };
         match self {
-            Self::Command(command) if command.operation.is_key_expiry() => Vec::new(),
-            Self::Command(command) => vec![get_id(command)],
+            Self::Command(command) if command.operation.is_key_expiry() => SmallVec::new(),
+            Self::Command(command) => smallvec![get_id(command)],
             Self::Batch(batch) => batch.steps[..batch.recorded_step_count]
                 .iter()
                 .map(|step| get_id(&step.command))
                 .collect(),
             Self::Part(part) => part.id.iter().map(|&id| (id, false)).collect(),
-            Self::Settle(..) => Vec::new(),
+            Self::Settle(..) => SmallVec::new(),
         }
     }
 

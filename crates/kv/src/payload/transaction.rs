@@ -54,8 +54,27 @@ pub(crate) struct PartView<'a> {
     pub attempt: Option<Attempt>,
     pub fingerprint: u64,
     pub returns_values: bool,
-    pub other_keys: SmallVec<[&'a [u8]; 4]>,
+    pub other_keys: EncodedKeys<'a>,
     pub operations: SmallVec<[PartOperationView<'a>; 1]>,
+}
+
+/// A valid sequence of keys, each with its size. Most uses of a part do not need them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EncodedKeys<'a>(pub &'a [u8]);
+
+impl<'a> EncodedKeys<'a> {
+    fn read(reader: &mut Reader<'a>) -> Option<Self> {
+        let (count, bytes) = (reader.read_varint()?, reader.0);
+        for _ in 0..count {
+            reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE)?;
+        }
+        Some(Self(&bytes[..bytes.len() - reader.0.len()]))
+    }
+
+    pub fn iter_keys(self) -> impl Iterator<Item = &'a [u8]> {
+        let mut reader = Reader(self.0);
+        std::iter::from_fn(move || reader.read_sized())
+    }
 }
 
 pub(crate) struct PartOperationView<'a> {
@@ -77,7 +96,7 @@ impl<'a> PartView<'a> {
             if tag & ATTEMPT_FLAG == 0 { None } else { Some(Attempt::read(&mut reader)?) };
         let fingerprint = u64::from_le_bytes(reader.read_array()?);
         let returns_values = tag & RETURNS_VALUES_FLAG != 0;
-        let (other_keys, operations) = Default::default();
+        let (other_keys, operations) = (EncodedKeys::read(&mut reader)?, SmallVec::new());
         // Each replica decodes a part several times, so it is built in place.
         let mut part = Box::new(Self {
             key,
@@ -88,9 +107,6 @@ impl<'a> PartView<'a> {
             other_keys,
             operations,
         });
-        for _ in 0..reader.read_varint()? {
-            part.other_keys.push(reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE)?);
-        }
         read_steps(reader, |is_required, mut body| {
             let OperationView::Change(change) = read_operation(&mut body)? else { return None };
             (body.0.is_empty() && (id.is_some() || change.is_read()))

@@ -13,7 +13,9 @@ use crate::evaluation::{
     ValueBuffer, answer_duplicate, collect_batch_results, describe_state, evaluate_change,
     evaluate_part,
 };
-use crate::payload::{Change, CommandView, OperationView, PartOperationView, PartView, PayloadView};
+use crate::payload::{
+    Change, CommandView, OperationView, PartOperationView, PartView, PayloadView,
+};
 use crate::{Attempt, AttemptOutcome, CommandOutcome, ReadResult, WriteResult, WriteStatus};
 
 type KnowledgeSource<'a> = &'a dyn Fn(Attempt) -> AttemptKnowledge;

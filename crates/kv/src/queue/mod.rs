@@ -20,11 +20,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::payload::{PartView, PayloadView};
-use crate::{Attempt, AttemptOutcome, CommandTime, ReadResult, WriteResult};
+use crate::payload::{EncodedKeys, PartView, PayloadView};
+use crate::{Attempt, AttemptOutcome, CommandTime, ReadResult, WriteResult, prefetch_value};
 pub use evaluator::{EntryEvaluation, QueueEvaluator};
 pub use view::{QueueView, ViewEntry, ViewPosition};
 pub use votes::{AttemptKnowledge, AttemptStatus, Vote};
+
+/// The count of entries between the one that a drain evaluates and the one that it prefetches.
+const PREFETCH_DISTANCE: usize = 3;
 
 /// A key of a hash table. Comparing a short one reads no further cache line.
 pub type InlineKey = SmallVec<[u8; 40]>;
@@ -92,7 +95,7 @@ fn deserialize_payload<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc
 }
 
 /// The keys of the other parts, in a payload.
-pub type BorrowedKeys<'a> = SmallVec<[&'a [u8]; 4]>;
+pub type BorrowedKeys<'a> = SmallVec<[&'a [u8]; 12]>;
 
 /// What a replica needs to send the vote and the results of a part.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -111,7 +114,7 @@ impl<'a> PartHeader<BorrowedKeys<'a>> {
     pub(crate) fn from_part(part: &PartView<'a>) -> Option<Self> {
         Some(Self {
             attempt: part.attempt?,
-            other_keys: SmallVec::from_slice(&part.other_keys),
+            other_keys: part.other_keys.iter_keys().collect(),
             returns_values: part.returns_values,
             is_read_part: part.id.is_none(),
         })
@@ -150,6 +153,12 @@ impl QueueEntry {
     pub(crate) fn find_voting_attempt(&self) -> Option<Attempt> {
         let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
         part.find_voting_attempt()
+    }
+
+    /// Returns the keys of the other parts, if this is a part.
+    pub(crate) fn find_encoded_keys(&self) -> Option<EncodedKeys<'_>> {
+        let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
+        Some(part.other_keys)
     }
 
     /// Returns the header, if this is a part with an attempt.
@@ -294,7 +303,10 @@ impl KeyQueue {
             !shared_hashes.is_empty()
                 && entry.iter_id_hashes().any(|hash| shared_hashes.contains(&hash))
         };
-        for (number, entry) in &self.entries {
+        for (index, (number, entry)) in self.entries.iter().enumerate() {
+            if let Some((_, later)) = self.entries.get(index + PREFETCH_DISTANCE) {
+                prefetch_value(&*later.payload);
+            }
             let evaluation = evaluator.evaluate_entry(entry, &|_| AttemptKnowledge::Undecided);
             let Some(state) =
                 evaluation.state_after.as_ref().filter(|_| !evaluation.awaits_outcome)

@@ -337,7 +337,10 @@ impl<Data> QueueView<Data> {
             }
             (PartEffect::Addition(delta), AttemptKnowledge::Decided(AttemptOutcome::Applied)) => {
                 let KeyPosition::Counter { value, version } = get_previous() else { return None };
-                Some(KeyPosition::Counter { value: value + delta, version: version.checked_add(1)? })
+                Some(KeyPosition::Counter {
+                    value: value + delta,
+                    version: version.checked_add(1)?,
+                })
             }
             _ => Some(get_previous()),
         }

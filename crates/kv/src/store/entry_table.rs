@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use super::table::{StoreTable, section_tags};
 use crate::codec::{Reader, Writer};
 use crate::packed_map::{Entry, KeyBuffer, PackedMap, Page};
-use crate::payload::PayloadView;
+use crate::payload::{EncodedKeys, PayloadView};
 use crate::queue::IdState;
 use crate::{
     Attempt, AttemptOutcome, EntryNumber, InlineKey, MAX_KEY_SIZE, QueueEntry, RestoredRecord,
@@ -73,10 +73,8 @@ pub(super) struct StoredOutcome {
 }
 
 impl StoredOutcome {
-    pub fn new(outcome: AttemptOutcome, keys: &[&[u8]]) -> Self {
-        let mut other_keys = SmallVec::new();
-        keys.iter().for_each(|key| other_keys.write_sized(key));
-        Self { outcome, other_keys }
+    pub fn new(outcome: AttemptOutcome, other_keys: EncodedKeys) -> Self {
+        Self { outcome, other_keys: SmallVec::from_slice(other_keys.0) }
     }
 
     /// Iterates over the keys. A malformed one is `None`.

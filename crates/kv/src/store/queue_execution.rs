@@ -212,13 +212,9 @@ impl Store {
             self.progress.drained_count += 1;
             if outcome != AttemptOutcome::Void
                 && forgotten.binary_search(&number.attempt).is_err()
-                && let Some(header) = entry.borrow_part_header()
+                && let Some(other_keys) = entry.find_encoded_keys()
             {
-                self.retained.put_value(
-                    key,
-                    number,
-                    StoredOutcome::new(outcome, &header.other_keys),
-                );
+                self.retained.put_value(key, number, StoredOutcome::new(outcome, other_keys));
             }
         });
         self.store_state(key, Some(&drained.state).filter(|_| has_changed), horizon_s);

@@ -99,7 +99,14 @@ impl Views {
             }
             let (view, state) = (&self.views[view], self.attempts.get_mut(attempt));
             let keys = (&view.key[..], &view.list_other_keys(position)[..]);
-            send_inquiries(attempt, state, state.voted_parts, keys, &mut self.vote_inquiries, parts);
+            send_inquiries(
+                attempt,
+                state,
+                state.voted_parts,
+                keys,
+                &mut self.vote_inquiries,
+                parts,
+            );
         }
     }
 
@@ -117,14 +124,16 @@ impl Views {
         for (attempt, retained) in
             store.map(|store| store.list_retained_outcomes(&view.key)).unwrap_or_default()
         {
-            if self.outcome_inquiries.has_capacity(now_us) && attempts.binary_search(&attempt).is_ok() {
+            if self.outcome_inquiries.has_capacity(now_us)
+                && attempts.binary_search(&attempt).is_ok()
+            {
                 let state = self.attempts.get_mut(attempt);
                 send_inquiries(
                     attempt,
                     state,
                     state.settled_parts,
                     (&view.key, &retained.other_keys),
-&mut self.outcome_inquiries,
+                    &mut self.outcome_inquiries,
                     parts,
                 );
             }

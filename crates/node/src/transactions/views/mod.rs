@@ -304,7 +304,8 @@ impl Views {
         let views = self.get_range_mut(id);
         // The receivers of a member that has stopped sending may lack recent votes.
         let has_lost_sender = range.is_some_and(|range| {
-            let previous = std::mem::replace(&mut views.senders, list_senders(range, parts.context));
+            let previous =
+                std::mem::replace(&mut views.senders, list_senders(range, parts.context));
             previous.iter().any(|node| !views.senders.contains(node))
         });
         let (is_ended, is_idle) = (range.is_none(), views.keys.is_empty());

@@ -78,7 +78,8 @@ impl Receivers {
         keys: impl Iterator<Item = &'a [u8]>,
         NodeParts { ranges, context, .. }: &NodeParts,
     ) -> NodeList {
-        let (mut targets, mut is_receiver) = (NodeList::new(), self.create_filter(senders, context));
+        let (mut targets, mut is_receiver) =
+            (NodeList::new(), self.create_filter(senders, context));
         for &node in keys.flat_map(|key| find_members(key, ranges, context)) {
             if is_receiver(node) && !targets.contains(&node) {
                 targets.push(node);
