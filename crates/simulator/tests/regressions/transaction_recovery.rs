@@ -347,3 +347,33 @@ fn new_epoch_settles_without_a_further_delay() {
         run_passing_scenario(Scenario { duration_us: (BOOKING_MS + 950) * 1000, ..scenario });
     assert_ne!(report.load_counters.get_count("settle_proposed"), 0);
 }
+
+/// An inquiry about each overdue vote would load the nodes more than the votes do, so an overload would never end.
+#[test]
+fn inquiries_about_many_overdue_votes_are_limited() {
+    const BOOKING_COUNT: u64 = 100;
+    const RECORD_COUNT: u64 = 100;
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let node = cluster.leg_nodes[0];
+    let send_booking = |index: u64| {
+        let records = (0..RECORD_COUNT).map(|record| (format!("z-{index}-{record}"), 1));
+        let operations = records.chain([(LEG.to_owned(), 0)]).map(|(key, delta)| {
+            let operation = create_addition(delta);
+            TransactionOperation { key: key.into(), operation, is_required: true }
+        });
+        let transaction = Transaction {
+            request_id: format!("booking-{index}").into(),
+            operations: operations.collect(),
+            returns_values: false,
+        };
+        create_script(BOOKING_MS, Action::SendOnce(NodeId(node), Request::Transaction(transaction)))
+    };
+    let counters = cluster.run_script(&[
+        inject_fault(BOOKING_MS, &cluster.record_nodes, NodeFault::Pause, 6_000),
+        (0..BOOKING_COUNT).flat_map(send_booking).collect(),
+        check_response(BOOKING_MS + 15_000, node, Request::Get(LEG.into()), has_value::<10>),
+    ]);
+    // Without a limit, each of three replicas asks about all 10,000 votes at least seven times.
+    let inquiry_count = counters.get_count("inquiry_sent");
+    assert!((10_000..120_000).contains(&inquiry_count), "inquiry_count {inquiry_count}");
+}
