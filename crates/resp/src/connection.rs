@@ -367,7 +367,7 @@ impl<'a> Connection<'a> {
                         Input::Command(_) => {
                             self.is_closing = self.session.handle_discarded_command(arguments)
                         }
-                        _ => self.session.record_refused_command(arguments),
+                        _ => self.session.record_overload(arguments),
                     }
                     self.is_closing |= self.refused_commands.get_count() >= MAX_REFUSED_COUNT;
                 }
@@ -420,7 +420,8 @@ impl<'a> Connection<'a> {
                 Ok(Some(Input::TooLarge(size, arguments))) => {
                     self.memory.record_refusal();
                     let cause = format_args!("no buffer is free for a command of {size} bytes");
-                    (Reply::from_refusal(may_write(&arguments), cause), arguments)
+                    self.session.record_overload(&arguments);
+                    return Some(Action::Reply(Reply::from_refusal(may_write(&arguments), cause)));
                 }
                 Err(error) => {
                     let reply = Reply::from_error(format_args!("ERR Protocol error: {error}"));

@@ -114,6 +114,12 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// Like [`Self::record_refused_command`], for a command that is refused for overload.
+    pub fn record_overload(&mut self, arguments: &[Bytes]) {
+        self.record_refused_command(arguments);
+        self.transaction.record_overload();
+    }
+
     /// Handles a `command` that the connection discards, if it decides whether later commands execute. Returns whether
     /// it closes the connection.
     pub fn handle_discarded_command(&mut self, command: &[Bytes]) -> bool {
@@ -121,12 +127,10 @@ impl<'a> Session<'a> {
             Keyword::new(&command[0]).as_str(),
             "unwatch" | "select" | "auth" | "hello" | "quit" | "post" | "host:"
         ) {
-            self.record_refused_command(command);
+            self.record_overload(command);
             return false;
         }
-        if self.transaction.is_open() {
-            self.transaction.fail_transaction();
-        }
+        self.transaction.record_overload();
         // A client that gets an error for `HELLO` keeps its protocol version.
         let version = self.client.version;
         let action = self.handle_command(command);
@@ -274,6 +278,13 @@ impl<'a> Session<'a> {
             }
             (ControlCommand::Unwatch, false) | (ControlCommand::Discard, true) => {
                 self.transaction = TransactionBuilder::default()
+            }
+            (ControlCommand::Exec | ControlCommand::Commit, true)
+                if self.transaction.is_overloaded() =>
+            {
+                self.transaction = TransactionBuilder::default();
+                let cause = "a command of the transaction was refused for overload";
+                return Ok(Action::Reply(Reply::from_refusal(true, cause)));
             }
             (ControlCommand::Exec | ControlCommand::Commit, true) => {
                 let kind = if command == ControlCommand::Exec {

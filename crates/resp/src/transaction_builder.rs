@@ -34,6 +34,8 @@ enum Phase {
     Open(QueuedCommands),
     /// A command has been refused. Clients send the later ones without waiting for that reply, and none of them may execute.
     Failed,
+    /// Like `Failed`, but the command may be valid. A library may have sent the transaction before, and that attempt may have executed.
+    Overloaded,
 }
 
 #[derive(Debug, Default)]
@@ -83,6 +85,17 @@ impl TransactionBuilder {
     /// Opens a transaction, or replaces the open one, so that no command executes before its end.
     pub fn fail_transaction(&mut self) {
         self.phase = Phase::Failed;
+    }
+
+    /// Notes that the open transaction, if any, has failed for overload.
+    pub fn record_overload(&mut self) {
+        if self.is_open() {
+            self.phase = Phase::Overloaded;
+        }
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self.phase, Phase::Overloaded)
     }
 
     /// Makes the next transaction fail, unless `UNWATCH` precedes it.

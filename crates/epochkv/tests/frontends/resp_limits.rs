@@ -109,7 +109,7 @@ fn incomplete_commands_exhaust_only_the_shared_memory() {
     client.send_bytes(format!("MULTI\r\n{header}{value}\r\nSET c 3\r\nSET d 3\r\nEXEC\r\n"));
     let replies = [(); 5].map(|()| client.read_reply());
     assert!(
-        replies[1].starts_with(REFUSED_WRITE) && replies[4].starts_with("-EXECABORT"),
+        replies[1].starts_with(REFUSED_WRITE) && replies[4].starts_with(REFUSED_WRITE),
         "{replies:?}"
     );
     client.assert_replies(&[("GET c", "2"), ("GET d", "2")]);

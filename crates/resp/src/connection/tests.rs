@@ -347,7 +347,32 @@ async fn open_transaction_stays_within_the_allowance_without_shared_memory() {
     }
     let mut replies = Vec::new();
     connection.output.write_part(&mut replies).now_or_never().unwrap().unwrap();
-    assert!(replies.lines().last().unwrap().unwrap().starts_with("-EXECABORT"));
+    let reply = replies.lines().last().unwrap().unwrap();
+    assert!(reply.starts_with("-UNKNOWN") && reply.contains("This one was refused"), "{reply}");
+}
+
+/// A library may have sent the transaction before, and it reports only the last reply to `EXEC`.
+#[tokio::test]
+async fn transaction_with_a_discarded_command_does_not_deny_an_earlier_effect() {
+    let state = create_listener_state(NodeHandle::create_without_core());
+    let memory = state.context.node.get_memory_budget().create_account();
+    let commands = ["MULTI", "GET a", "UNWATCH", "SET a 1", "ONCE id EXEC"];
+    for discarded_index in 0..commands.len() - 1 {
+        let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
+        connection.session.refresh_role();
+        let mut action = None;
+        for (index, command) in commands.iter().enumerate() {
+            connection.input.extend(format!("{command}\r\n").bytes());
+            if index == discarded_index {
+                connection.refuse_input();
+            }
+            action = connection.decode_action();
+        }
+        assert!(
+            matches!(&action, Some(Action::Reply(reply)) if reply.is_failure()),
+            "discarded_index {discarded_index}: {action:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
