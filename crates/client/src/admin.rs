@@ -4,10 +4,12 @@ use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicUsize, Ordering},
 };
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochkv_api::{
-    ClusterSummary, ConfigAnswer, ConfigQuery, Directory, Epoch, HistoryEntry, OperatorCommand,
+    ClusterSummary, ConfigAnswer, ConfigQuery, Directory, Epoch, HistoryEntry, NodeId, NodeInfo,
+    OperatorCommand,
 };
 use futures::TryFutureExt;
 
@@ -15,6 +17,9 @@ use crate::{
     ClientOptions, Error, NodeClient, Refusal, proto,
     transport::{Connector, call_with_failover},
 };
+
+/// The time after which a node counts as unreachable.
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Reads and changes the configuration, through whichever endpoint answers.
 #[derive(Clone)]
@@ -108,8 +113,36 @@ impl AdminClient {
     }
 
     /// Returns one endpoint's copy of the node list and the routes. It needs no majority.
+    ///
+    /// It is refused as invalid if the list gives the endpoint's ID to another running process. The endpoint then belongs to a
+    /// copy of the cluster, and a call to a listed address would reach the original.
     pub async fn get_directory(&self) -> Result<Directory, Error> {
-        self.read(NodeClient::get_directory).await
+        let answer = self.get_directory_delta(0).await?;
+        let mut directory = Directory::default();
+        directory.apply_delta(proto::decode_json(&answer.delta)?);
+        if answer.is_address_unlisted
+            && let Some(entry) = directory.get_node(NodeId(answer.node_id))
+            && self.is_running_as_listed(&entry.info).await
+        {
+            let message = format!(
+                "the endpoint is node {}, but another process with that ID runs at its listed address {}. \
+                 Give a copy of a cluster another cluster_name, or stop one of the two processes",
+                entry.info.id, entry.info.grpc_address
+            );
+            return Err(Refusal::invalid(message).into());
+        }
+        Ok(directory)
+    }
+
+    /// Returns whether a node of this cluster answers at the address of `info`, has its ID, and is listed there.
+    async fn is_running_as_listed(&self, info: &NodeInfo) -> bool {
+        let node = self.get_node(&info.grpc_address);
+        let call = tokio::time::timeout(NODE_TIMEOUT, node.get_directory_delta(u64::MAX));
+        call.await.ok().and_then(Result::ok).is_some_and(|answer| {
+            answer.cluster_id.is_some()
+                && answer.node_id == info.id.0
+                && !answer.is_address_unlisted
+        })
     }
 
     /// Is refused as invalid if no node is in `region`. It needs no majority.

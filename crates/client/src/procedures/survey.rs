@@ -1,7 +1,6 @@
 //! The state of the cluster as its nodes report it, which needs no configuration log.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use epochkv_api::{
     BootId, Directory, DirectoryDelta, Epoch, IntervalMap, KeyInterval, NodeEntry, NodeId,
@@ -9,12 +8,11 @@ use epochkv_api::{
 };
 use futures::{StreamExt, future::join_all, stream};
 
+use crate::admin::NODE_TIMEOUT;
 use crate::diagnosis::{Diagnosis, RangeHealth, ReplicaObservation, find_largest_clique};
 use crate::proto::decode_json;
 use crate::{AdminClient, Error, NodeClient, Refusal, RefusalReason};
 
-/// The time after which a node counts as unreachable.
-const NODE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_NODE_COUNT: usize = 256;
 
 type NodeStatuses = (NodeStatus, Vec<ReplicaStatus>);

@@ -156,5 +156,12 @@ async fn write_for_a_copy_with_the_same_name_does_not_execute_on_the_original() 
         let output = copy.create_command(line).output().unwrap();
         assert!(matches!(output.status.code(), Some(0 | 3 | 4)), "{output:?}");
         original.run_line("get a", 1);
+
+        // These commands read from the listed addresses, which are the original's.
+        original.run_line("put b 1", 0);
+        for command in ["export", "backup output", "cluster verify"] {
+            let output = copy.run_line(format!("{command} --endpoints {}", target.grpc), 3);
+            output.assert_error_contains("another process with that ID");
+        }
     }
 }
