@@ -68,10 +68,14 @@ impl Scenario {
         scenario = scenario.with_transactions(random);
         if random.draw_bool(0.3) {
             // Purges then meet the tombstones of keys with queues and with late parts.
-            scenario.settings.compaction_interval_ms = random.draw_uniform(1_000..=2_000);
-            (scenario.settings.max_tombstone_percent, scenario.settings.horizon_interval_ms) =
-                (0, 200);
+            scenario.faults.extend([FaultKind::LowDiskSpace; 2]);
+            scenario.settings.horizon_interval_ms = 200;
             scenario.transactions.extend([TransactionKind::Cancellation, TransactionKind::Mixed]);
+        }
+        if random.draw_bool(0.15) {
+            // The epochs are then about as short as the delays of settlement.
+            scenario.settings.compaction_interval_ms = random.draw_uniform(1_000..=2_000);
+            scenario.settings.max_tombstone_percent = 0;
         }
         scenario.with_duration(random.draw_uniform(3_000_000..=6_000_000))
     }

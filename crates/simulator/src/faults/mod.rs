@@ -79,6 +79,8 @@ pub enum FaultKind {
     HolderRollbacks,
     /// A node takes transactions, loses some links, and is killed or paused. The scenario must have transactions.
     InterruptedOrigin,
+    /// A node finds its disk almost full, and its writes still succeed. Its ranges then purge all their tombstones.
+    LowDiskSpace,
 }
 
 impl FaultKind {
@@ -329,6 +331,7 @@ impl Simulation {
             FaultKind::HolderRollbacks => self.start_holder_rollbacks(),
             FaultKind::SlowOpening => self.start_slow_opening()?,
             FaultKind::InterruptedOrigin => self.interrupt_origin(),
+            FaultKind::LowDiskSpace => self.report_low_disk_space(),
             FaultKind::TornFlush => self.arm_torn_links(),
             FaultKind::QuorumShift => self.start_quorum_shift(),
             FaultKind::GradualPartition => self.start_gradual_partition(),

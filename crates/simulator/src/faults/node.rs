@@ -271,6 +271,13 @@ impl Simulation {
         self.queue.schedule_event(duration_us, Event::Fault(FaultEvent::FreeDisk(index)));
     }
 
+    pub(super) fn report_low_disk_space(&mut self) {
+        let (index, duration_us) = (self.choose_victim(), self.draw_duration_us());
+        self.count_event(index, "sim_fault_LowDiskSpace");
+        self.push_input(index, Input::DiskFull(true));
+        self.queue.schedule_event(duration_us, Event::Fault(FaultEvent::FreeDisk(index)));
+    }
+
     pub(super) fn free_disk(&mut self, index: usize) {
         self.machines[index].disk.set_free_bytes(None);
         self.push_input(index, Input::DiskFull(false));

@@ -28,4 +28,5 @@ mod splits;
 mod switches;
 mod transaction_origin;
 mod transaction_recovery;
+mod transaction_rules;
 mod transfers;
