@@ -270,3 +270,23 @@ async fn disk_is_not_rejected_while_no_node_is_listed() {
     assert!(code == Some(0) && output.contains("no range waits"), "{output}");
     assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Unverified);
 }
+
+#[tokio::test]
+async fn status_prints_the_command_that_confirms_a_reboot_beside_two_stopped_nodes() {
+    let cluster = start_with_value("acknowledged").await;
+    common::wait_until_ready(&cluster).await;
+    cluster.kill_nodes(&NODES[3..]).await.unwrap();
+    cluster.terminate_nodes(&NODES[2..3]).await.unwrap();
+    cluster.remove_node_markers(&NODES[2..3]);
+    cluster.start_nodes(&NODES[2..3]).await.unwrap();
+    wait_for_listing(&cluster, "3").await;
+
+    let (_, output) = run_cluster_command(&cluster, &["status"]);
+    let line = output.lines().find_map(|line| line.strip_prefix("  None was:   epochkv "));
+    let arguments = shlex::split(line.expect(&output)).unwrap();
+    // This command has no EPOCHKV_CLUSTER, so it depends on the printed connection options.
+    let confirmation = common::create_command().args(arguments).output().unwrap();
+    assert!(confirmation.status.success(), "{confirmation:?}");
+    let result = common::connect_client(&cluster, None).await.get(KEY).await.unwrap();
+    assert_eq!(result.value, Some("acknowledged".into()));
+}

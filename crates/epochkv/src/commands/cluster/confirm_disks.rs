@@ -41,9 +41,7 @@ pub(super) async fn run_confirm_disks(
     let survey = admin.survey_cluster().await?;
     let restored: BTreeSet<_> = arguments.restored.into_iter().map(NodeId).collect();
     let stall = find_unverified_disks(survey.assess_ranges().1.iter());
-    let is_listed = |id| stall.as_ref().is_some_and(|stall| stall.nodes.contains(&id));
-    let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
-    let mut listed: Vec<_> = statuses.filter(|node| is_listed(node.info.id)).collect();
+    let mut listed = stall.as_ref().map_or_else(Vec::new, |stall| list_statuses(stall, &survey));
     if let Some(stall) = &stall {
         let has_statement = arguments.none_restored || !restored.is_empty();
         if !has_statement || arguments.listing != Some(format_listing_id(&listed)) {
@@ -52,7 +50,8 @@ pub(super) async fn run_confirm_disks(
                 None => "--listing is required; ",
                 Some(_) => "the nodes or their boots differ from those of --listing; ",
             };
-            let message = format!("{reason}{}", format_question(stall, &listed, connection));
+            let question = format_question(&listed, connection);
+            let message = format!("{reason}{}. Nothing was changed.\n{question}", stall.message);
             return Err(ExitStatus::Refused.into_error(message));
         }
     } else if restored.is_empty() {
@@ -102,6 +101,12 @@ pub(super) async fn run_confirm_disks(
     }
     format_moved_directories(&moved).for_each(print_diagnostic);
     Ok(ExitStatus::from_check(unconfirmed.is_empty()))
+}
+
+/// Returns the statuses of the nodes that `stall` lists.
+pub(super) fn list_statuses<'a>(stall: &Problem, survey: &'a Survey) -> Vec<&'a NodeStatus> {
+    let statuses = survey.nodes.iter().filter_map(|node| node.status.as_ref().ok());
+    statuses.filter(|node| stall.nodes.contains(&node.info.id)).collect()
 }
 
 fn has_moved_directory(node: &NodeStatus) -> bool {
@@ -225,11 +230,7 @@ fn format_listing_id(statuses: &[&NodeStatus]) -> String {
 }
 
 /// Returns what the operator must find out, and the command for each answer.
-fn format_question(
-    stall: &Problem,
-    statuses: &[&NodeStatus],
-    connection: &ConnectionOptions,
-) -> String {
+pub(super) fn format_question(statuses: &[&NodeStatus], connection: &ConnectionOptions) -> String {
     let suspects = statuses.iter().filter(|node| node.counters.contains_key("marker_distrusted"));
     let suspects = suspects.map(|node| {
         format!(
@@ -249,15 +250,20 @@ fn format_question(
     if statuses.iter().any(|node| has_moved_directory(node)) {
         command.push_str(" --originals-emptied");
     }
-    format!(
-        "{}. Nothing was changed.\n\
-         Starting the missing nodes with their data also ends the stall. Otherwise, find out whether \
+    let mut question = format!(
+        "Starting the missing nodes with their data also ends the stall. Otherwise, find out whether \
          one of these data directories was restored from a backup or a disk snapshot. A wrong answer \
          can lose acknowledged writes. If a node runs on a copy of its directory or a clone of its \
          machine, empty the original first: its start can lose them too.{}\n  \
          None was:   {command} --none-restored\n  \
          Node N was: {command} --restored N",
-        stall.message,
         suspects.chain(conditions).collect::<String>()
-    )
+    );
+    if statuses.iter().any(|node| has_dropped_frame(node)) {
+        question += &format!(
+            "\n  None was, and you accept the loss of a dropped frame: {command} --none-restored \
+             --accept-dropped-frames"
+        );
+    }
+    question
 }

@@ -15,7 +15,7 @@ const MAX_LISTED_COUNT: usize = 8;
 pub struct Assessment {
     pub survey: Survey,
     /// The health of each of the survey's ranges.
-    ranges: Vec<RangeHealth>,
+    pub ranges: Vec<RangeHealth>,
     /// Worst first.
     pub problems: Vec<Problem>,
 }

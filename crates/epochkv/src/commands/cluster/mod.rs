@@ -63,7 +63,7 @@ pub async fn run_cluster_command(
     // No check of `--region`: `init` and `status --wait` can start before any node answers.
     let (admin, is_json) = (&connection.create_admin()?, connection.json);
     match command {
-        ClusterCommand::Status(arguments) => status::run_status(arguments, admin, is_json).await,
+        ClusterCommand::Status(arguments) => status::run_status(arguments, admin, connection).await,
         ClusterCommand::Events { limit } => {
             let entries = admin.list_events(limit).await?;
             EpochPrinter::load(admin, is_json).await?.print_history(&entries)?;

@@ -9,13 +9,17 @@ use epochkv_api::{
     ClusterSummary, ClusterVersion, Finding, Health, NodeId, NodeStatus, Problem, ProblemKind,
     RangeId,
 };
-use epochkv_client::{AdminClient, NodeReport, RangeHealth, RangeReport, describe_ranges};
+use epochkv_client::{
+    AdminClient, NodeReport, RangeHealth, RangeReport, describe_ranges, find_unverified_disks,
+};
 use indicatif::BinaryBytes;
 use serde_json::{Value, json};
 
+use super::confirm_disks::{format_question, list_statuses};
 use super::health::{Assessment, convert_range};
 use super::print_problems;
 use crate::commands::request_id::sum_permanent_ids;
+use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 use crate::output::{format_count, join_items, print_json, print_line, print_table};
 
@@ -61,7 +65,7 @@ async fn survey_until(
 pub(super) async fn run_status(
     arguments: StatusArguments,
     admin: &AdminClient,
-    is_json: bool,
+    connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
     let started_at = Instant::now();
     let is_healthy = |assessment: &Assessment| assessment.get_health() == Health::Healthy;
@@ -84,7 +88,10 @@ pub(super) async fn run_status(
         assessment = Assessment::new(assessment.survey, Some(problem));
     }
     let report = StatusReport { assessment, summary };
-    if is_json { print_json(&report.convert_report()) } else { report.print_report() }?;
+    match connection.json {
+        true => print_json(&report.convert_report())?,
+        false => report.print_report(connection)?,
+    }
     Ok(ExitStatus::from_check(is_healthy(&report.assessment)))
 }
 
@@ -171,7 +178,7 @@ impl StatusReport {
         })
     }
 
-    fn print_report(&self) -> io::Result<()> {
+    fn print_report(&self, connection: &ConnectionOptions) -> io::Result<()> {
         let header = ["NODE", "REGION", "ADDRESS", "STATE", "STATUS", "VOTING", "DATA", "LOG"];
         print_table(header, self.assessment.survey.nodes.iter().map(format_node_row))?;
         print_line("")?;
@@ -194,7 +201,16 @@ impl StatusReport {
         self.describe_versions().map(print_line).transpose()?;
         let cluster_id = self.find_cluster_id().map_or("(unknown)".into(), |id| id.to_string());
         print_line(format!("Cluster {cluster_id} is {}", self.assessment.describe_health()))?;
-        self.assessment.print_problems()
+        self.assessment.print_problems()?;
+        if let Some(stall) = find_unverified_disks(self.assessment.ranges.iter()) {
+            let statuses = list_statuses(&stall, &self.assessment.survey);
+            let nodes = join_items(&stall.nodes, ", ");
+            let question = format_question(&statuses, connection);
+            print_line("")?;
+            print_line(format!("The disks of node {nodes} await a confirmation."))?;
+            question.lines().try_for_each(print_line)?;
+        }
+        Ok(())
     }
 }
 
