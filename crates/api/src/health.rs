@@ -74,7 +74,7 @@ define_problem_kinds! {
     DiskFull("disk-full", Degraded,
         "Free space on the disk of data_directory, or enlarge it. Delete no file inside data_directory."),
     DataLimit("data-limit", Degraded,
-        "Delete keys, add nodes, or raise settings.max_data_bytes and restart the node."),
+        "Delete keys, add nodes, or give the node more memory, raise settings.max_data_bytes and restart it."),
     NodeDown("node-down", Degraded,
         "Start the node, or replace it if its machine is gone. Stop no other node meanwhile."),
     NotJoined("not-joined", Degraded,
@@ -139,10 +139,16 @@ impl Problem {
         Self { kind, nodes: nodes.into_iter().collect(), message: message.into() }
     }
 
-    /// Returns whether this problem makes the range of `route` refuse writes that add data.
-    pub fn blocks_writes(&self, route: &Route) -> bool {
-        matches!(self.kind, ProblemKind::DataLimit | ProblemKind::DiskFull)
-            && route.nodes.iter().any(|node| self.nodes.contains(node))
+    /// Returns whether `problems` make the range of `route` refuse writes that add data: its majority needs a full member.
+    pub fn block_writes(problems: &[Self], route: &Route) -> bool {
+        use ProblemKind::{DataLimit, DiskFull, NodeDown};
+        let count_members = |kinds: &[ProblemKind]| {
+            let matching = problems.iter().filter(|problem| kinds.contains(&problem.kind));
+            let is_affected = |node| matching.clone().any(|problem| problem.nodes.contains(node));
+            route.nodes.iter().filter(|node| is_affected(*node)).count()
+        };
+        count_members(&[DataLimit, DiskFull]) > 0
+            && 2 * count_members(&[DataLimit, DiskFull, NodeDown]) >= route.nodes.len()
     }
 
     /// Returns whether a cluster with this problem still counts as healthy.
@@ -190,20 +196,25 @@ mod tests {
     }
 
     #[test]
-    fn full_node_blocks_the_writes_of_only_its_own_ranges() {
+    fn full_nodes_block_the_writes_of_only_the_ranges_whose_majority_needs_them() {
         let route = Route {
             range: epochkv_types::RangeId(1),
             number: Default::default(),
             interval: Default::default(),
-            nodes: vec![NodeId(1), NodeId(2)],
+            nodes: vec![NodeId(1), NodeId(2), NodeId(3)],
         };
-        let blocks_writes =
-            |kind, node| Problem::new(kind, [NodeId(node)], "").blocks_writes(&route);
+        let block_writes = |problems: [(ProblemKind, u32); 2]| {
+            let problems = problems.map(|(kind, node)| Problem::new(kind, [NodeId(node)], ""));
+            Problem::block_writes(&problems, &route)
+        };
         for kind in [ProblemKind::DataLimit, ProblemKind::DiskFull] {
-            assert!(blocks_writes(kind, 2), "{kind:?}");
-            assert!(!blocks_writes(kind, 3), "{kind:?}");
+            assert!(block_writes([(kind, 2), (ProblemKind::DiskFull, 3)]), "{kind:?}");
+            assert!(block_writes([(kind, 2), (ProblemKind::NodeDown, 3)]), "{kind:?}");
+            assert!(!block_writes([(kind, 2), (ProblemKind::DataLimit, 2)]), "{kind:?}");
+            assert!(!block_writes([(kind, 2), (kind, 4)]), "{kind:?}");
+            assert!(!block_writes([(kind, 2), (ProblemKind::SlowDisk, 3)]), "{kind:?}");
         }
-        assert!(!blocks_writes(ProblemKind::SlowDisk, 2));
+        assert!(!block_writes([(ProblemKind::NodeDown, 2), (ProblemKind::NodeDown, 3)]));
     }
 
     #[test]

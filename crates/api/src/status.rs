@@ -69,6 +69,9 @@ pub struct NodeStatus {
     /// Whether growth is refused for lack of disk space.
     #[serde(default)]
     pub is_disk_full: bool,
+    /// Whether growth is refused because the resident memory is near the limit of the control group or the machine.
+    #[serde(default)]
+    pub is_memory_short: bool,
     /// Whether `settings.reads` asks for lease reads, which the node cannot give without `host`.
     #[serde(default)]
     pub needs_host: bool,

@@ -59,6 +59,17 @@ pub struct EpochRecord {
     pub epoch: Epoch,
 }
 
+/// How much a node stores, and how much it can store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCapacity {
+    /// The size of its replicas.
+    pub used_bytes: u64,
+    /// The size at which its memory or its disk is full. It is 0 for a node that should hold no replica.
+    pub limit_bytes: u64,
+    /// The count of the replicas in `used_bytes`.
+    pub replica_count: u32,
+}
+
 /// A command as the configuration log and the peers' frames encode it. Each is idempotent, because senders retry.
 ///
 /// Only nodes create one: from their own reports, or from an [`OperatorCommand`].
@@ -122,7 +133,8 @@ pub enum ConfigCommand {
     RaiseClusterVersion(ClusterVersion),
     /// An operator's command that takes effect at most once, and never after a later one.
     Ticketed(CommandTicket, OperatorCommand),
-    /// From a range: like [`Self::AbandonChange`], for a move whose target has no room for the replica.
+    /// From a range: like [`Self::AbandonChange`], for a move whose target has no room for the replica, or does not
+    /// progress.
     AbandonRefusedMove {
         /// The range.
         range: RangeId,
@@ -134,6 +146,13 @@ pub enum ConfigCommand {
     /// Like [`Self::RaiseClusterVersion`], to version 4 or later. It also records that any change which was approved
     /// below version 4 may be an abandoned move.
     RaiseVersionAndTrackMoves(ClusterVersion),
+    /// From a node, at each start and when its capacity has changed noticeably.
+    ReportCapacity {
+        /// The reporting node.
+        node: NodeId,
+        /// Replaces its previous report.
+        capacity: NodeCapacity,
+    },
 }
 
 impl From<OperatorCommand> for ConfigCommand {

@@ -140,7 +140,7 @@ impl ClusterView {
             health: Health::from_problems(&problems),
             finding_count: problems.len(),
             refuses_writes: (state.ranges.iter())
-                .any(|range| problems.iter().any(|problem| problem.blocks_writes(&range.route))),
+                .any(|range| Problem::block_writes(&problems, &range.route)),
             findings: problems.into_iter().take(MAX_FINDING_COUNT).map(Finding::from).collect(),
             failures_per_s: reports
                 .fold(0.0, |sum, report| sum + report.status.health.failures_per_s),

@@ -17,7 +17,7 @@ use crate::events::{Events, RoutePosition};
 use crate::flat_intervals::FlatIntervals;
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition, RelayPath, TransactionMessage};
 use crate::log_buffer::LogBuffer;
-use crate::memory::{Capacity, Fullness};
+use crate::memory::Capacity;
 use crate::network::{Links, TransactionBuffers};
 use crate::outbox::Outbox;
 use crate::overlay::{MAX_HOP_COUNT, Overlay};
@@ -538,6 +538,15 @@ impl NodeContext {
         self.capacity.record_disk_headroom(headroom_bytes);
     }
 
+    /// See [`Capacity::record_resident_memory`].
+    pub fn record_resident_memory(&mut self, resident_bytes: u64, limit_bytes: u64) {
+        self.capacity.record_resident_memory(resident_bytes, limit_bytes);
+    }
+
+    pub fn set_finishing_rebuild(&mut self, is_finishing: bool) {
+        self.capacity.set_finishing_rebuild(is_finishing);
+    }
+
     pub fn record_free_disk_space(&mut self, free_bytes: u64) {
         self.capacity.record_free_disk_space(free_bytes);
     }
@@ -584,7 +593,7 @@ impl NodeContext {
     pub fn send_gossip(&mut self) {
         let condition = NodeCondition {
             directory_version: self.directory.get_version(),
-            is_full: self.capacity.get_fullness() != Fullness::Available,
+            is_full: self.capacity.is_reported_full(),
             is_leaving: self.is_leaving,
             ..NodeCondition::default()
         };

@@ -14,10 +14,14 @@ const SHARED_MEMORY_PATH: &str = "/dev/shm";
 /// Returns half of the memory that the process may use. The other half is for copy-on-write
 /// snapshots, state transfers, buffers and the page cache.
 pub fn get_default_data_limit() -> u64 {
+    read_memory_limit() / 2
+}
+
+/// Returns the memory that the process may use: the limit of its control group, or the machine's memory.
+pub fn read_memory_limit() -> u64 {
     let info = rustix::system::sysinfo();
     let physical_bytes = info.totalram as u64 * u64::from(info.mem_unit);
     physical_bytes.min(crate::control_group::read_memory_limit(Path::new("/")).unwrap_or(u64::MAX))
-        / 2
 }
 
 /// The environment variable that replaces the machine's core count, for nodes that share a machine.

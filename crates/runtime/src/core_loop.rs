@@ -19,6 +19,7 @@ use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::handle::{Inputs, NodeHandle};
 use super::log_writer::LogWriter;
+use super::memory_monitor::MemoryMonitor;
 use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
 use super::peer_sockets::{Command, Inbox, PeerSockets};
@@ -59,6 +60,7 @@ pub struct CoreLoop {
     pub cycle: Cycle,
     pub request_timeout: Duration,
     pub disk_monitor: DiskMonitor,
+    pub memory_monitor: MemoryMonitor,
     pub memory_prefaulter: MemoryPrefaulter,
     pub memory_purger: MemoryPurger,
 }
@@ -249,6 +251,7 @@ impl CoreLoop {
         }
         let now_us = get_monotonic_us();
         self.disk_monitor.check_space(now_us, &mut self.node);
+        self.memory_monitor.check_memory(now_us, &mut self.node);
         let sizes = self.cycle.inputs.requests.iter().map(|(request, _)| request.get_size());
         self.memory_purger.record_cycle(sizes, self.node.get_large_record_bytes(), now_us);
         // A lease read is safe only if the clock is read after the request has arrived.

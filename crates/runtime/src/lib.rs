@@ -24,6 +24,7 @@ mod large_writes;
 mod listings;
 mod log_writer;
 pub mod machine_files;
+mod memory_monitor;
 mod memory_prefaulter;
 mod memory_purger;
 mod peer_sockets;

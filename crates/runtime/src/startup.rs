@@ -25,6 +25,7 @@ use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::log_writer::LogWriter;
 use super::machine_files::detect_moved_directory;
+use super::memory_monitor::MemoryMonitor;
 use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
 use super::peer_sockets::PeerSockets;
@@ -97,6 +98,7 @@ pub fn start_runtime(
         schedule: Schedule::new(settings.flush_interval_us),
         cycle: Default::default(),
         request_timeout: std::time::Duration::from_millis(config.settings.request_timeout_ms),
+        memory_monitor: MemoryMonitor::default(),
         disk_monitor: DiskMonitor::new(config.data_directory.clone(), settings.min_free_disk_bytes),
         memory_prefaulter: MemoryPrefaulter::new(config.settings.get_buffer_budget_bytes() / 2),
         memory_purger: MemoryPurger::new(tokio::runtime::Handle::current()),

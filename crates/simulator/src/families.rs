@@ -3,6 +3,7 @@
 //! The default scenarios combine everything, so a bug that needs a sequence of four or five rare steps takes a million of
 //! them. A family keeps the seed's cluster and network, and replaces its faults and a few limits.
 
+mod capacity;
 mod syncs_and_leases;
 mod transactions;
 
@@ -49,6 +50,8 @@ pub enum Family {
     TransactionOrder,
     /// Holds and keys with deadlines, in the scenarios of the four families of transactions.
     Holds,
+    /// Nodes whose disks and memory fill and empty, so that ranges continue without them and move their replicas.
+    Capacity,
 }
 
 impl Scenario {
@@ -75,6 +78,7 @@ impl Scenario {
             Family::Transactions => Self::draw_transactions(seed, random),
             Family::TransactionFaults => Self::draw_transactions_in_family(seed, random),
             Family::TransactionRecovery => Self::draw_transaction_recovery(seed, random),
+            Family::Capacity => Self::draw_replicated(seed).with_full_nodes(random),
             Family::Holds => Self::draw_holds(seed, random),
             Family::TransactionOrder => Self::draw_transaction_order(seed, random),
         }

@@ -34,6 +34,8 @@ pub(crate) enum Input {
     DrainPause(u64, bool),
     DiskFull(bool),
     FreeDiskSpace(u64),
+    /// The resident memory and its limit, in bytes.
+    ResidentMemory(u64, u64),
     BeginHandover,
 }
 
@@ -103,6 +105,9 @@ impl Process {
             Input::DeclareLost(node) => self.node.declare_lost(node),
             Input::DrainPause(id, is_paused) => _ = self.node.set_drain_pause(id, is_paused),
             Input::DiskFull(is_full) => self.node.set_disk_full(is_full),
+            Input::ResidentMemory(bytes, limit_bytes) => {
+                self.node.record_resident_memory(bytes, limit_bytes)
+            }
             Input::FreeDiskSpace(free_bytes) => self.node.record_free_disk_space(free_bytes),
             Input::BeginHandover => self.node.begin_handover(),
         }

@@ -96,7 +96,7 @@ pub struct Scenario {
     pub genesis_version: ClusterVersion,
     /// The time in that phase before which no node is upgraded.
     pub upgrade_start_us: u64,
-    /// Fixed actions, each with its time from the start of that phase. Drawn scenarios have none.
+    /// Fixed actions, each with its time from the start of that phase.
     pub script: Vec<(u64, Action)>,
 }
 

@@ -341,18 +341,19 @@ fn slow_member_stays_unnamed_until_it_has_recovered() {
 
 /// Node 8 is slow until 10 s after its last stall. The stalls of node 9 are too short for that.
 #[test]
-fn slow_member_is_not_ready_until_it_votes_again_and_a_full_one_stays_ready() {
+fn slow_or_full_member_is_not_ready_until_it_votes_again() {
     let mut trial = Trial::new(&[8, 9], 22_000);
     for offset_ms in (0..6_000).step_by(400) {
         trial.add_action(offset_ms, Action::Stop(NodeId(8), 300_000));
         trial.add_action(offset_ms, Action::Stop(NodeId(9), 75_000));
     }
-    trial.add_action(8_000, Action::ReportDiskFull(NodeId(10), true));
-    for (node, is_ready) in [(8, false), (9, true), (10, true)] {
+    trial.add_action(7_000, Action::ReportDiskFull(NodeId(10), true));
+    for (node, is_ready) in [(8, false), (9, true), (10, false)] {
         trial.add_action(10_000, Action::CheckReadiness(NodeId(node), is_ready));
     }
     trial.add_action(10_000, Action::ReportDiskFull(NodeId(10), false));
     trial.add_action(21_000, Action::CheckReadiness(NodeId(8), true));
+    trial.add_action(21_000, Action::CheckReadiness(NodeId(10), true));
     assert_eq!(trial.run_trial().0.counters.get_count("node_slow"), 1);
 }
 

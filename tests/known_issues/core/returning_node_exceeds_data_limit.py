@@ -1,6 +1,7 @@
 """A node whose range has grown while it was down stores over twice its `max_data_bytes` after it returns.
 
-Its peers have a higher limit, which stands for peers that hold fewer of the grown ranges. --control leaves the node running.
+A node stops catching up only between ranges, and this one range exceeds its limit. Its peers have a higher limit.
+--control leaves the node running.
 """
 
 import re

@@ -118,11 +118,14 @@ impl Placement {
     fn find_offloading_copyset(&self) -> Option<Copyset> {
         let min_difference = self.compute_tolerance(SINGLE_MOVE_TOLERANCE_PERCENT);
         let mut regions = vec![Vec::new(); self.regions.len()];
-        for (&id, node) in self.nodes.iter().filter(|(_, node)| node.is_active) {
+        for (&id, node) in
+            self.nodes.iter().filter(|&(&id, node)| node.is_active && self.is_usable(id))
+        {
             regions[node.region].push((node.range_count, id));
         }
         regions.into_iter().find_map(|loads| {
-            let (&(min_load, idle), &(max_load, busy)) = (loads.iter().min()?, loads.iter().max()?);
+            let &(min_load, idle) = loads.iter().filter(|&&(_, node)| self.has_room(node)).min()?;
+            let &(max_load, busy) = loads.iter().max()?;
             let mean_load = loads.iter().map(|(load, _)| load).sum::<usize>() / loads.len();
             let excess = (mean_load * MIN_EXCESS_PERCENT / 100).max(MIN_EXCESS_RANGE_COUNT);
             if max_load < mean_load + excess || max_load <= min_load + min_difference {
@@ -166,7 +169,9 @@ impl Placement {
                 let is_gain = |load: usize| load + differences * tolerance < source_load;
                 let load = (differences <= max_differences && is_gain(*old_load))
                     .then(|| self.get_load(destination))?;
-                is_gain(load).then(|| ((source_load - load) / differences, destination))
+                let has_room = |node| source.contains(node) || self.has_room(*node);
+                (is_gain(load) && destination.iter().all(has_room))
+                    .then(|| ((source_load - load) / differences, destination))
             });
             if let Some((_, destination)) = gains.max_by_key(|(gain, _)| *gain)
                 && let Some(range) = self.choose_movable_range(source)
@@ -179,7 +184,7 @@ impl Placement {
     }
 
     /// Picks by hash, which takes from all key prefixes. The configuration log's range never moves for balance.
-    fn choose_movable_range(&self, copyset: &Copyset) -> Option<RangeId> {
+    pub(super) fn choose_movable_range(&self, copyset: &Copyset) -> Option<RangeId> {
         let ranges = &self.copysets[copyset];
         let first = ranges.iter().find(|&&range| range != RangeId::CONFIGURATION)?;
         let hash = xxhash_rust::xxh3::xxh3_64(&(ranges.len() as u64).to_le_bytes());

@@ -97,7 +97,7 @@ impl Placement {
                 version >= ClusterVersion::V3 && self.nodes[&node].copyset_count == 1;
             let copysets = self.copysets.keys().filter(|copyset| copyset.contains(&node));
             for copyset in copysets.cloned().collect::<Vec<_>>() {
-                let successors = self.choose_successors(&copyset, node, is_undivided);
+                let successors = self.choose_successors(&copyset, node, is_undivided, version);
                 if !successors.is_empty() {
                     self.replace_copyset(&copyset, &successors);
                 }
@@ -107,12 +107,14 @@ impl Placement {
 
     /// Returns `copyset` with a substitute for `leaving`. While the other nodes have few copysets it returns two
     /// variants, so that a substitute receives a quarter of a node's load instead of half. With `is_undivided`,
-    /// `copyset` has the whole load of `leaving`, and that takes four variants.
+    /// `copyset` has the whole load of `leaving`, and that takes four variants. So does a substitute from another
+    /// region, which would otherwise receive the load of a whole region.
     fn choose_successors(
         &self,
         copyset: &Copyset,
         leaving: NodeId,
         is_undivided: bool,
+        version: ClusterVersion,
     ) -> Vec<Copyset> {
         let mut candidates: Vec<_> = (self.nodes.iter())
             .filter(|(id, node)| node.is_active && !copyset.contains(id))
@@ -132,9 +134,12 @@ impl Placement {
                 *node != leaving && self.nodes[node].copyset_count <= COPYSETS_PER_NODE
             });
         let best = candidates.into_iter().take_while(|(rank, ..)| *rank == best_rank);
+        let (_, is_other_region, _) = best_rank;
         let variant_count = match best_copyset_count {
             // A node without a copyset, such as one that has just joined, has room for the whole load.
-            1.. if is_undivided => 2 * COPYSETS_PER_NODE,
+            1.. if is_undivided || (is_other_region && version >= ClusterVersion::V5) => {
+                2 * COPYSETS_PER_NODE
+            }
             _ => 1 + usize::from(is_divisible),
         };
         best.take(variant_count).map(|(.., result)| result).collect()

@@ -2,11 +2,12 @@
 //!
 //! Every range is assigned to a *copyset*: a set of `replica_count` nodes, spread over as many regions as possible.
 //! A node is in one or two copysets, so its peer count does not grow with the cluster. `membership` edits the copysets
-//! when an operator changes the node list, `balance` assigns ranges to them, and `target` substitutes nodes that are
-//! temporarily unreachable. Nothing here knows where replicas are; the state machine plans the moves.
+//! when an operator changes the node list, `balance` assigns ranges to them, `quotas` keeps each node within its
+//! capacity, and `target` substitutes nodes that are temporarily unreachable. Nothing here knows where replicas are; the state machine plans the moves.
 
 mod balance;
 mod membership;
+mod quotas;
 mod target;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use epochkv_consensus::{NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::quotas::Quota;
 use crate::{ClusterVersion, NodeInfo};
 
 /// The copyset count per node that placement aims for, unless disjoint copysets cover all initial nodes.
@@ -49,6 +51,9 @@ pub(crate) struct Placement {
     changed_ranges: BTreeSet<RangeId>,
     has_changed_nodes: bool,
     is_balanced: bool,
+    /// Derived from the nodes' reports at each entry.
+    #[serde(skip)]
+    quotas: BTreeMap<NodeId, Quota>,
 }
 
 impl Placement {

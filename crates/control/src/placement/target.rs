@@ -77,7 +77,32 @@ impl Placement {
                 }
             }
         }
+        if version >= ClusterVersion::V5 {
+            self.replace_inactive_members(range, &mut nodes, current, &mut target);
+        }
         (target != current).then_some(target)
+    }
+
+    /// Replaces each lost or draining member of `target` whose successor in `nodes` is unavailable, by a node of any region
+    /// that keeps the spread.
+    fn replace_inactive_members(
+        &self,
+        range: RangeId,
+        nodes: &mut Copyset,
+        current: &[NodeId],
+        target: &mut [NodeId],
+    ) {
+        nodes.truncate(self.replica_count);
+        for index in 0..target.len() {
+            let is_missing = |node: &NodeId| !target.contains(node) && !self.is_available(*node);
+            let is_spare = |node| !current.contains(&node) && !target.contains(&node);
+            if !self.nodes[&target[index]].is_active
+                && let Some(missing_index) = nodes.iter().position(is_missing)
+                && let Some(spare) = self.find_fallback_node(range, nodes, missing_index, is_spare)
+            {
+                (target[index], nodes[missing_index]) = (spare, spare);
+            }
+        }
     }
 
     /// Returns whether `member` stands in for an unavailable node of its region in `nodes`.
@@ -89,7 +114,7 @@ impl Placement {
     }
 
     /// Returns an available node of the region of `absent`: one that has the replica already, or else one of the
-    /// next few by ID, which spreads the load and adds few peers.
+    /// next few by ID, which spreads the load and adds few peers. A node without any capacity is the last choice.
     fn find_substitute(
         &self,
         range: RangeId,
@@ -103,13 +128,14 @@ impl Placement {
                 && self.get_region(*node) == Some(region)
                 && self.is_available(*node)
         };
-        if let Some(holder) = current.iter().copied().find(is_spare) {
-            return Some(holder);
-        }
         let following = self.available_nodes.range((region, absent)..(region + 1, NodeId(0)));
         let preceding = self.available_nodes.range((region, NodeId(0))..(region, absent));
         let candidates = following.chain(preceding).map(|&(_, node)| node);
-        select_spare(range, candidates.filter(is_spare))
+        [true, false].into_iter().find_map(|is_usable| {
+            let is_match = |node: &NodeId| is_spare(node) && self.is_usable(*node) == is_usable;
+            (current.iter().copied().find(is_match))
+                .or_else(|| select_spare(range, candidates.clone().filter(is_match)))
+        })
     }
 
     /// Returns an available node that `is_eligible`, and can replace `target[index]` without reducing the spread of
@@ -127,6 +153,7 @@ impl Placement {
         let nodes = self.available_nodes.range(start..).chain(self.available_nodes.range(..start));
         let candidates = nodes.filter(|&&(_, node)| {
             is_eligible(node)
+                && self.is_usable(node)
                 && !target.contains(&node)
                 && self.count_region_pairs(&swap_node(&copyset, replaced, node)) <= max_pair_count
         });

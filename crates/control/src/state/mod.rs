@@ -1,9 +1,10 @@
 //! The state machine of the configuration log.
 //!
 //! It is deterministic: replicas that apply the same entries have the same digest. An entry costs time in
-//! proportion to its commands and the unfinished changes; only a change of a node's state visits every range.
+//! proportion to its commands, the nodes and the unfinished changes; only a change of a node's state visits every range.
 
 mod abandoned_moves;
+mod capacities;
 mod decoder;
 mod genesis;
 mod history;
@@ -30,7 +31,8 @@ use self::queue::QueuedChanges;
 use crate::encoded_parts::{encode_map, encode_whole};
 use crate::placement::Placement;
 use crate::{
-    ClusterVersion, ConfigCommand, ConfigResult, Directory, Extension, NodeState, PlannedChange,
+    ClusterVersion, ConfigCommand, ConfigResult, Directory, Extension, NodeCapacity, NodeState,
+    PlannedChange,
 };
 
 /// Why a [`ConfigCommand`] had no effect.
@@ -111,6 +113,8 @@ struct ConfigExtension {
     refusing_nodes: BTreeMap<RangeId, BTreeSet<NodeId>>,
     /// Since version 4. The last change ID that was approved below that version, which keeps no abandoned moves.
     last_untracked_change_id: u64,
+    /// Since version 5. The last report of each node that has sent one.
+    capacities: BTreeMap<NodeId, NodeCapacity>,
 }
 
 impl ConfigState {
@@ -119,6 +123,7 @@ impl ConfigState {
     pub fn apply(&mut self, commands: &[ConfigCommand], wall_ms: u64) -> Vec<ConfigResult> {
         self.entry_count += 1;
         self.limiter.advance_clock(wall_ms);
+        self.update_quotas();
         let results = (commands.iter())
             .map(|command| self.apply_command(command).map_err(|rejection| rejection.to_string()))
             .collect();
@@ -230,6 +235,9 @@ impl ConfigState {
             }
             ConfigCommand::ReportUnreachable { node, .. } => self.report_unreachable(*node)?,
             ConfigCommand::ReportStarted(info) => self.report_started(info)?,
+            ConfigCommand::ReportCapacity { node, capacity } => {
+                self.record_capacity(*node, *capacity)?
+            }
             ConfigCommand::Split { keys, reason } => self.queue_split(keys, reason)?,
             ConfigCommand::Pin { interval, pin } => self.queue_pin(interval, pin.as_ref())?,
             ConfigCommand::Verify => self.queue_verification(),

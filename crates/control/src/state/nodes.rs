@@ -82,9 +82,7 @@ impl ConfigState {
     /// abandoned moves count too, so that its drain waits for them. For a draining node, so does each range that may have
     /// abandoned a move below version 4.
     pub(super) fn count_replicas(&self) -> BTreeMap<NodeId, u32> {
-        let members = self.epochs.values().flat_map(|epoch| &epoch.members);
-        let count_members = || count_occurrences(members.map(|member| member.node));
-        let mut counts = self.member_counts.get_or_build(count_members).clone();
+        let mut counts = self.get_member_counts().clone();
         let targets = self.iter_learners().chain(self.iter_leaving_targets().map(|(_, node)| node));
         targets.for_each(|node| *counts.entry(node).or_default() += 1);
         let untracked_count = LazyCell::new(|| self.iter_untracked_ranges().count() as u32);
@@ -93,6 +91,16 @@ impl ConfigState {
         }
         counts.retain(|_, count| *count > 0);
         counts
+    }
+
+    /// Returns the count of latest epochs that have `node` as a member.
+    pub(super) fn get_member_count(&self, node: NodeId) -> u32 {
+        self.get_member_counts().get(&node).copied().unwrap_or(0)
+    }
+
+    fn get_member_counts(&self) -> &BTreeMap<NodeId, u32> {
+        let members = self.epochs.values().flat_map(|epoch| &epoch.members);
+        self.member_counts.get_or_build(|| count_occurrences(members.map(|member| member.node)))
     }
 
     pub(super) fn iter_draining_nodes(&self) -> impl Iterator<Item = NodeId> {

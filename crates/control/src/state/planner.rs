@@ -115,6 +115,8 @@ impl ConfigState {
 
     /// Plans a change for every idle range that has one waiting, until the rate limit is reached.
     pub(super) fn plan_changes(&mut self) {
+        self.update_quotas();
+        self.placement.enforce_quotas();
         // Balancing would undo the division of the copysets among wide splits. Their records cause further entries.
         let may_balance = !self.placement.is_balanced() && self.count_wide_splits() <= 1;
         if may_balance {
@@ -293,10 +295,17 @@ impl ConfigState {
 
     fn classify_departure(&self, node: NodeId) -> MoveUrgency {
         match self.directory.get_node(node).map(|entry| entry.state) {
+            Some(NodeState::Active) if self.is_overfull(node) => MoveUrgency::Drain,
             _ if self.placement.is_available(node) => MoveUrgency::Balance,
             Some(NodeState::Draining) if self.placement.is_reachable(node) => MoveUrgency::Drain,
             _ => MoveUrgency::Repair,
         }
+    }
+
+    /// Returns whether `node` is available, and holds more replicas than its quota permits.
+    fn is_overfull(&self, node: NodeId) -> bool {
+        self.placement.is_available(node)
+            && self.placement.exceeds_quota(node, self.get_member_count(node) as usize)
     }
 
     fn describe_departure(&self, node: NodeId) -> &'static str {
@@ -304,6 +313,7 @@ impl ConfigState {
             Some(NodeState::Draining) => " (draining)",
             Some(NodeState::Lost) => " (lost)",
             _ if !self.placement.is_available(node) => " (unreachable)",
+            _ if self.is_overfull(node) => " (full or slow)",
             _ => "",
         }
     }

@@ -8,6 +8,7 @@ use epochkv_control::*;
 
 pub const ENTRY_INTERVAL_MS: u64 = 500;
 
+#[derive(Clone)]
 pub struct Cluster {
     pub state: ConfigState,
     pub wall_ms: u64,

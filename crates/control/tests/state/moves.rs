@@ -324,11 +324,8 @@ fn only_reachable_spare_node_replaces_a_dead_member_whose_successor_is_unreachab
     assert!(failures.is_empty(), "node 3 is still a member in {failures:?}");
 }
 
-/// An expected failure: a substitute comes only from the region of the member or of its successor.
-///
 /// The lost node 3 was the last of its region. The spare nodes 4 and 5 are in the other two regions.
 #[test]
-#[should_panic(expected = "the lost node 3 is still a member")]
 fn spare_node_of_a_third_region_replaces_a_lost_member_whose_successor_is_unreachable() {
     let count_unrepaired_ranges = |is_successor_lost| {
         let mut cluster = Cluster::from_genesis(&make_genesis(&[1; 3], 3), 4);

@@ -76,30 +76,47 @@ async fn failed_write_or_sync_stops_only_that_node(protocol: Protocol) {
 }
 
 #[tokio::test]
-async fn nearly_full_disk_refuses_growth_but_not_reads_or_deletes() {
+async fn nearly_full_disks_refuse_growth_only_if_a_majority_needs_them() {
     let (options, _directory) = create_options();
     let cluster = TestCluster::start(options).await;
     cluster.pin_protocol(Protocol::MultiPaxos).await;
     let client = common::connect_client(&cluster, Some("frankfurt")).await;
-    for node in FAULTY_NODES {
-        client.put("key", "value").await.unwrap();
+    let fill_disk = async |node| {
         let fault = start_fault(&cluster, node, "nearly-full");
         cluster.kill_nodes(&[node]).await.unwrap();
-        cluster.restart_nodes(&[node]).await;
-        common::wait_until("a put is refused as full", async || {
-            let result = client.put("other", "value").await;
-            result.is_err_and(|error| error.get_refusal_reason() == Some(RefusalReason::Full))
+        cluster.start_nodes(&[node]).await.unwrap();
+        common::wait_until(&format!("node {node} reports its full disk"), async || {
+            cluster.get_node(node).get_status().await.is_ok_and(|status| status.is_disk_full)
         })
         .await;
-        assert_eq!(client.get("key").await.unwrap().value.unwrap(), "value");
-        assert!(client.delete("key").await.unwrap().was_present);
-
-        fs::remove_file(fault).unwrap();
-        cluster.kill_nodes(&[node]).await.unwrap();
-        cluster.restart_nodes(&[node]).await;
-        common::wait_until("a put succeeds", async || client.put("other", "value").await.is_ok())
-            .await;
+        fault
+    };
+    let mut faults = Vec::new();
+    for node in FAULTY_NODES {
+        faults.push(fill_disk(node).await);
+        common::wait_until(&format!("the epoch no longer names node {node}"), async || {
+            let ranges = cluster.admin.list_ranges().await.unwrap();
+            let mut members = ranges.iter().flat_map(|epoch| &epoch.members);
+            members.all(|member| member.node != node || member.boot.is_none())
+        })
+        .await;
+        client.put("key", "value").await.unwrap();
     }
+
+    faults.push(fill_disk(NODES[4]).await);
+    common::wait_until("a put is refused as full", async || {
+        let result = client.put("other", "value").await;
+        result.is_err_and(|error| error.get_refusal_reason() == Some(RefusalReason::Full))
+    })
+    .await;
+    assert_eq!(client.get("key").await.unwrap().value.unwrap(), "value");
+    assert!(client.delete("key").await.unwrap().was_present);
+
+    faults.into_iter().for_each(|fault| fs::remove_file(fault).unwrap());
+    let full_nodes = [FAULTY_NODES[0], FAULTY_NODES[1], NODES[4]];
+    cluster.kill_nodes(&full_nodes).await.unwrap();
+    cluster.restart_nodes(&full_nodes).await;
+    common::wait_until("a put succeeds", async || client.put("other", "value").await.is_ok()).await;
     cluster.verify_replicas().await;
 }
 

@@ -42,10 +42,13 @@ async fn replicas_of_a_failed_node_fill_its_neighbor_only_up_to_the_limit() {
         client.add([&key[..], b"/counter"].concat(), 1).await.unwrap();
     }
 
-    // The operator's decision may use the reserve.
+    // The operator's decision may take more, and still leaves room for writes.
     admin
         .configure(&OperatorCommand::SetNodeState { node: NodeId(6), state: NodeState::Lost })
         .await
         .unwrap();
-    wait_for_refusal(35 * MIB, MAX_DATA_BYTES * 9 / 8).await;
+    wait_for_refusal(30 * MIB, MAX_DATA_BYTES * 95 / 100).await;
+    for key in &keys {
+        client.add([&key[..], b"/second-counter"].concat(), 1).await.unwrap();
+    }
 }

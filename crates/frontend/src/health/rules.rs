@@ -174,15 +174,20 @@ fn describe_fenced_keys(status: &NodeStatus) -> Option<String> {
 }
 
 fn describe_full_disk(status: &NodeStatus) -> Option<String> {
-    let symptom = "has less than min_free_disk_bytes on its disk, so its ranges refuse new data";
+    let symptom = "has less than min_free_disk_bytes on its disk, so it accepts no new data";
     status.is_disk_full.then(|| symptom.to_owned())
 }
 
 fn describe_data_limit(status: &NodeStatus) -> Option<String> {
     let NodeStatus { data_bytes, max_data_bytes, .. } = status;
+    if status.is_memory_short && data_bytes <= max_data_bytes {
+        return Some(format!(
+            "is near the memory limit of its control group or machine with data_bytes {data_bytes}, so it accepts no new data"
+        ));
+    }
     (data_bytes > max_data_bytes).then(|| {
         format!(
-            "holds {data_bytes} bytes, above max_data_bytes {max_data_bytes}, so its ranges refuse new data"
+            "holds {data_bytes} bytes, above max_data_bytes {max_data_bytes}, so it accepts no new data"
         )
     })
 }

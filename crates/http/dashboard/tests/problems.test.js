@@ -358,18 +358,15 @@ test("full disk", async (context) => {
     message: /^node 3 has less than min_free_disk_bytes/,
     alert: "EpochkvDiskFull",
   });
-  await page.locator("#health", { hasText: "refuses writes" }).waitFor();
-  // Node 3 reports its full disk at once, but its peers refuse writes only after its gossip arrives.
+  // The other members are a majority, so the ranges continue without node 3.
+  assert.doesNotMatch(await page.locator("#health").innerText(), /refuses writes/);
   for (const { grpc } of NODES) {
     const options = ["--endpoints", grpc, "--ca-file", join(CREDENTIALS, "ca.pem")];
     options.push("--token-file", join(CREDENTIALS, "write.token"));
-    await waitUntilPassing(() =>
-      assert.rejects(runCli(...options, "put", "probe", "value"), /node 3/),
-    );
+    await waitUntilPassing(() => runCli(...options, "put", "probe", "value"));
   }
-  await assert.rejects(runCli("put", "new", "value"), /node 3/);
   await assert.rejects(runCli("cluster", "status"), {
-    stdout: /is degraded, and refuses writes.*\n {2}disk-full: node 3 .*\n {4}Free space/,
+    stdout: /is degraded(?!, and refuses writes).*\n {2}disk-full: node 3 .*\n {4}Free space/,
   });
 });
 

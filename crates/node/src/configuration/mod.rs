@@ -3,6 +3,7 @@
 mod address_change;
 mod address_hints;
 mod assignments;
+mod capacity_report;
 mod directory;
 mod leader;
 mod recording;
@@ -15,6 +16,7 @@ use epochkv_control::{ConfigCommand, ConfigState, Directory, DirectoryDelta};
 
 use self::address_change::{AddressProbe, AddressState};
 use self::address_hints::{AddressHints, apply_hints};
+use self::capacity_report::CapacityReporter;
 use self::directory::{DirectorySync, send_directory_page};
 use self::leader::ConfigurationLeader;
 use self::recording::Recorder;
@@ -31,6 +33,7 @@ pub(crate) struct ConfigurationClient {
     directory_sync: DirectorySync,
     route_search: RouteSearch,
     recorder: Recorder,
+    capacity_reporter: CapacityReporter,
     address_probe: AddressProbe,
     address_hints: AddressHints,
     leader: ConfigurationLeader,
@@ -65,6 +68,7 @@ impl ConfigurationClient {
         context: &mut NodeContext,
     ) {
         self.recorder.set_start_reported(true);
+        self.capacity_reporter.record_genesis();
         self.directory_sync.apply_delta(directory.get_delta(0), ranges, context);
     }
 
@@ -152,7 +156,17 @@ impl ConfigurationClient {
         if address_state == AddressState::Moved {
             self.address_hints.announce_address(context);
         }
-        self.recorder.take_commands(finished, address_state, ranges, context)
+        for (command, has_executed) in &finished {
+            if matches!(command, ConfigCommand::ReportCapacity { .. }) {
+                self.capacity_reporter.finish_report(*has_executed);
+            }
+        }
+        let mut commands = self.recorder.take_commands(finished, address_state, ranges, context);
+        // Another process with this node's ID must not replace its report.
+        if address_state != AddressState::Contested {
+            commands.extend(self.capacity_reporter.take_report(ranges, context));
+        }
+        commands
     }
 
     /// Sets whether another process with this node's ID has recently answered at the listed address.

@@ -358,6 +358,7 @@ impl VersionedContent for ConfigCommand {
             Self::RaiseClusterVersion(version) => V2.max(*version),
             Self::Ticketed(..) => ClusterVersion::V3,
             Self::AbandonRefusedMove { .. } => ClusterVersion::V4,
+            Self::ReportCapacity { .. } => ClusterVersion::V5,
             Self::RaiseVersionAndTrackMoves(version) => ClusterVersion::V4.max(*version),
         }
     }

@@ -22,6 +22,13 @@ const LOG_RESERVE_BYTES: u64 = 32 << 20;
 /// The most that one replica takes of that reserve. All replicas together may take this much however little is free.
 const MAX_RESERVE_SHARE_BYTES: u64 = 64 << 10;
 
+/// From this share of the process's memory limit, in percent, its resident memory makes a node full.
+const FULL_RESIDENT_PERCENT: u64 = 90;
+/// Below this share it has room again. The gap keeps one transfer or snapshot from changing the state twice.
+const AVAILABLE_RESIDENT_PERCENT: u64 = 85;
+/// From this share a node fetches only the replicas that their ranges need.
+const MAX_RESIDENT_PERCENT: u64 = 95;
+
 /// Which writes a node accepts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Fullness {
@@ -38,6 +45,13 @@ pub(crate) enum Fullness {
 pub(crate) struct Capacity {
     fullness: Fullness,
     stored_bytes: u64,
+    /// The size of the data when it passed the limit.
+    base_stored_bytes: Option<u64>,
+    /// The resident memory of the process, in percent of its limit.
+    resident_percent: u64,
+    is_memory_short: bool,
+    /// The stored size at which the resident memory would make the node full, if that was measured.
+    resident_limit_bytes: Option<u64>,
     /// The size of the records when the data passed the limit. The reserve counts from there, so that a node whose limit
     /// was lowered far below its data still accepts deletes.
     base_record_bytes: Option<u64>,
@@ -46,6 +60,8 @@ pub(crate) struct Capacity {
     /// Whether the node is rebuilding replicas from a donor that has an exemption, and so exempts the records that arrive.
     is_receiving_exempt_records: bool,
     is_disk_full: bool,
+    /// Whether the node has rebuilt its replicas, and must vote in them before it can remove its set-aside files.
+    is_finishing_rebuild: bool,
     /// The stored size up to which moves leave the disk above its minimum of free space, if that was measured.
     disk_limit_bytes: Option<u64>,
     /// The free space of the disk, less the images that were logged since its measurement.
@@ -70,6 +86,21 @@ impl Capacity {
     /// Returns whether this node or any peer has exhausted its reserve.
     pub fn is_any_exhausted(&self) -> bool {
         self.fullness == Fullness::Exhausted || !self.exhausted_until_us.is_empty()
+    }
+
+    /// Returns whether the peers should treat this node as full. A disk that the end of a rebuild may free does not count,
+    /// because no epoch would name the node.
+    pub fn is_reported_full(&self) -> bool {
+        let has_memory = self.base_stored_bytes.is_none() && !self.is_memory_short;
+        self.fullness != Fullness::Available && !(self.is_finishing_rebuild && has_memory)
+    }
+
+    pub fn set_finishing_rebuild(&mut self, is_finishing: bool) {
+        self.is_finishing_rebuild = is_finishing;
+    }
+
+    pub fn is_memory_short(&self) -> bool {
+        self.is_memory_short
     }
 
     pub fn is_disk_full(&self) -> bool {
@@ -155,8 +186,41 @@ impl Capacity {
         self.disk_limit_bytes = Some(self.stored_bytes.saturating_add(headroom_bytes / 2));
     }
 
-    /// Returns the stored size up to which the disk has room for moving replicas.
-    pub fn get_disk_limit_bytes(&self) -> u64 {
+    /// Takes the resident memory of the process, and the limit of its control group or machine.
+    pub fn record_resident_memory(&mut self, resident_bytes: u64, limit_bytes: u64) {
+        self.resident_percent = resident_bytes.saturating_mul(100) / limit_bytes.max(1);
+        let full_percent = match self.is_memory_short {
+            true => AVAILABLE_RESIDENT_PERCENT,
+            false => FULL_RESIDENT_PERCENT,
+        };
+        self.is_memory_short = self.resident_percent >= full_percent;
+        // A stored byte takes up to 1.5 resident bytes.
+        let headroom_bytes = (limit_bytes / 100 * full_percent) as i64 - resident_bytes as i64;
+        self.resident_limit_bytes =
+            Some(self.stored_bytes.saturating_add_signed(headroom_bytes / 3 * 2));
+    }
+
+    /// Returns the stored size at which the node is full, for any cause.
+    pub fn get_limit_bytes(&self, settings: &Settings) -> u64 {
+        let data_limit_bytes = settings.max_data_bytes.saturating_add(self.exempt_record_bytes);
+        data_limit_bytes.min(self.get_machine_limit_bytes())
+    }
+
+    /// Returns the stored size up to which the disk and the memory of the machine have room for moving replicas.
+    pub fn get_machine_limit_bytes(&self) -> u64 {
+        self.get_disk_limit_bytes().min(self.resident_limit_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// Returns whether the data has grown beyond what the writes to a full node can add, or memory is almost exhausted.
+    pub fn exceeds_memory_bound(&self, settings: &Settings) -> bool {
+        let in_flight_bytes = settings.get_buffer_budget_bytes() as u64 * 5 / 2;
+        let growth_bytes =
+            self.base_stored_bytes.map_or(0, |bytes| self.stored_bytes.saturating_sub(bytes));
+        growth_bytes > settings.get_reserve_bytes() + in_flight_bytes
+            || self.resident_percent >= MAX_RESIDENT_PERCENT
+    }
+
+    fn get_disk_limit_bytes(&self) -> u64 {
         if self.is_disk_full { 0 } else { self.disk_limit_bytes.unwrap_or(u64::MAX) }
     }
 
@@ -193,6 +257,8 @@ impl Capacity {
         let limit_bytes = limit_bytes.saturating_add(self.exempt_record_bytes);
         self.base_record_bytes = (memory.stored_bytes > limit_bytes)
             .then(|| self.base_record_bytes.unwrap_or(memory.record_bytes));
+        self.base_stored_bytes = (memory.stored_bytes > limit_bytes)
+            .then(|| self.base_stored_bytes.unwrap_or(memory.stored_bytes));
         let fullness = match self.base_record_bytes {
             Some(base_bytes)
                 if memory.stored_bytes - limit_bytes > reserve_bytes
@@ -200,7 +266,7 @@ impl Capacity {
             {
                 Fullness::Exhausted
             }
-            None if !self.is_disk_full => Fullness::Available,
+            None if !self.is_disk_full && !self.is_memory_short => Fullness::Available,
             _ => Fullness::Full,
         };
         std::mem::replace(&mut self.fullness, fullness) != fullness
@@ -228,14 +294,18 @@ impl Capacity {
         self.exhausted_until_us.insert(node, now_us + REPORT_DURATION_US);
     }
 
-    /// Returns the fullest of this node and `members`, with its fullness, unless all have room.
-    pub fn find_fullest(&self, own_id: NodeId, members: &[NodeId]) -> Option<(Fullness, NodeId)> {
+    /// Returns the fullest of the nodes for which `is_member` holds, with its fullness, unless all have room.
+    pub fn find_fullest(
+        &self,
+        own_id: NodeId,
+        is_member: impl Fn(NodeId) -> bool,
+    ) -> Option<(Fullness, NodeId)> {
         let full = self.full_peers.iter().map(|&node| (Fullness::Full, node));
         let exhausted = self.exhausted_until_us.keys().map(|&node| (Fullness::Exhausted, node));
         let own = Some((self.fullness, own_id)).filter(|_| self.fullness != Fullness::Available);
-        let peers = full.chain(exhausted).filter(|(_, node)| members.contains(node));
         // Among equals the last one wins, and this node can give its figures.
-        peers.chain(own).max_by_key(|&(fullness, _)| fullness)
+        let members = full.chain(exhausted).chain(own).filter(|&(_, node)| is_member(node));
+        members.max_by_key(|&(fullness, _)| fullness)
     }
 
     /// Explains a result of [`Self::find_fullest`].
@@ -250,6 +320,8 @@ impl Capacity {
             format!("node {node} is at its memory or disk limit")
         } else if stored_bytes > max_data_bytes {
             format!("node {node} holds {stored_bytes} bytes, above max_data_bytes {max_data_bytes}")
+        } else if self.is_memory_short {
+            format!("node {node} uses {}% of its memory limit", self.resident_percent)
         } else {
             format!("the disk of node {node} is almost full")
         };
@@ -324,6 +396,18 @@ mod tests {
     }
 
     #[test]
+    fn resident_memory_makes_a_node_full_until_it_falls_below_the_margin() {
+        use Fullness::{Available, Full};
+        let mut capacity = Capacity::default();
+        let results = [89, 90, 85, 84, 89].map(|resident_mib| {
+            capacity.record_resident_memory(resident_mib * MIB, 100 * MIB);
+            capacity.record_memory_use(MemoryUse::default(), &Settings::default());
+            capacity.get_fullness()
+        });
+        assert_eq!(results, [Available, Full, Full, Available, Available]);
+    }
+
+    #[test]
     fn image_is_reserved_until_a_snapshot_file_includes_it() {
         let (mut capacity, id) = (Capacity::default(), RangeId(7));
         capacity.record_free_disk_space(LOG_RESERVE_BYTES + 100);
@@ -373,9 +457,15 @@ mod tests {
         let mut capacity = Capacity::default();
         capacity.record_exhausted_peer(peer, 0);
         capacity.record_full_peers(vec![peer], 1);
-        assert_eq!(capacity.find_fullest(own_id, &[own_id]), None);
-        assert_eq!(capacity.find_fullest(own_id, &[peer]), Some((Fullness::Exhausted, peer)));
+        assert_eq!(capacity.find_fullest(own_id, |node| node == own_id), None);
+        assert_eq!(
+            capacity.find_fullest(own_id, |node| node == peer),
+            Some((Fullness::Exhausted, peer))
+        );
         capacity.record_full_peers(vec![peer], REPORT_DURATION_US);
-        assert_eq!(capacity.find_fullest(own_id, &[peer]), Some((Fullness::Full, peer)));
+        assert_eq!(
+            capacity.find_fullest(own_id, |node| node == peer),
+            Some((Fullness::Full, peer))
+        );
     }
 }

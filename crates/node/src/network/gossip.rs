@@ -217,7 +217,9 @@ impl Links {
         }
         let peer = self.get_peer_mut(sender);
         let (old, new) = (&peer.gossip.condition, &gossip.condition);
-        let has_changed = old.suspected != new.suspected || old.is_leaving != new.is_leaving;
+        let has_changed = old.suspected != new.suspected
+            || old.is_leaving != new.is_leaving
+            || old.is_full != new.is_full;
         let was_asking = peer.is_asking_for_time(now_us);
         if wall_offset_ms == Some(offset_ms) {
             peer.record_remote_offset(gossip.wall_ms);

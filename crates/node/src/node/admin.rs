@@ -222,6 +222,11 @@ impl Node {
         self.context.record_disk_headroom(headroom_bytes);
     }
 
+    /// Takes the resident memory of the process and its limit. The node counts as full before it reaches that limit.
+    pub fn record_resident_memory(&mut self, resident_bytes: u64, limit_bytes: u64) {
+        self.context.record_resident_memory(resident_bytes, limit_bytes);
+    }
+
     /// Takes the free disk space. It limits the missing replicas that a node with a full disk fetches.
     pub fn record_free_disk_space(&mut self, free_bytes: u64) {
         self.context.record_free_disk_space(free_bytes);
@@ -339,6 +344,7 @@ impl Node {
             max_data_bytes: (context.get_settings().max_data_bytes)
                 .saturating_add(context.get_capacity().get_exempt_record_bytes()),
             is_disk_full: context.get_capacity().is_disk_full(),
+            is_memory_short: context.get_capacity().is_memory_short(),
             needs_host: context.get_settings().reads == crate::ReadMode::Lease
                 && !context.get_config().info.has_host(),
             is_slow: context.is_slow(),

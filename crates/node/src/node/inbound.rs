@@ -287,8 +287,15 @@ impl Node {
             }
             PeerMessage::Plan(planned) => self.ranges.accept_planned_change(*planned),
             PeerMessage::Learn(epoch) => self.handle_learn(sender, &epoch),
+            PeerMessage::OfferReplica { epoch, range_bytes }
+                if epoch.find_member(self.context.get_own_id()).is_some() =>
+            {
+                let Self { catch_ups, ranges, context, .. } = self;
+                catch_ups.record_range_size(&epoch, sender, range_bytes, ranges, context)
+            }
             PeerMessage::OfferReplica { epoch, range_bytes } => {
                 match self.catch_ups.admit_replica(
+                    sender,
                     &epoch,
                     range_bytes,
                     &self.ranges,

@@ -502,6 +502,7 @@ impl Node {
         if self.context.record_memory_use(totals.get_memory_use()) {
             self.context.exchange_fullness();
             self.context.send_gossip();
+            self.wake_ranges();
         }
     }
 

@@ -5,7 +5,7 @@ use epochkv_consensus::RangeId;
 use crate::background_budget::{COMMAND_COST, QUERY_COST, SUCCESSOR_COST, VISIT_COST};
 use crate::configuration::DueEntry;
 use crate::context::NodeContext;
-use crate::range::Visit;
+use crate::range::{Visit, excludes_full_members};
 use crate::requests::Caller;
 use crate::{Node, Request};
 
@@ -108,6 +108,11 @@ impl Node {
     /// Runs at each tick.
     fn maintain_files(&mut self) {
         self.checkpointer.handle_tick(self.ranges.get_totals().get_memory_use(), &mut self.context);
+        let is_finishing_rebuild = self.set_aside_files.has_files()
+            && excludes_full_members(&self.context)
+            && self.catch_ups.has_recent_rebuild(self.context.get_time_us())
+            && self.configuration.holds_assigned_ranges(&self.ranges, &self.context);
+        self.context.set_finishing_rebuild(is_finishing_rebuild);
         if self.set_aside_files.is_check_due(self.context.get_time_us()) {
             let is_replaced = self.votes_in_assigned_ranges();
             self.set_aside_files.handle_check(is_replaced, &self.ranges, &mut self.context);

@@ -64,6 +64,7 @@ impl Range {
         self.request_split(context);
         if is_reminder_due {
             self.report_unreachable_members(context);
+            self.send_size_to_full_members(context);
         }
         let (epoch, volatile) = (self.get_epoch(), &self.data.volatile);
         !has_horizon_work

@@ -7,6 +7,7 @@ use epochkv_control::{NodeState, RoundTrips};
 use smallvec::SmallVec;
 
 use super::RangeData;
+use super::full_members::find_full_members;
 use crate::context::NodeContext;
 
 /// How long after opening an epoch a named member may take to say that it has opened it too.
@@ -29,10 +30,12 @@ const DEFAULT_ROUND_TRIP_US: u32 = 100_000;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Selection {
     pub members: MemberSet,
-    /// Those that are left out although they work, because they are slow or distant.
+    /// Those that are left out although they work, because they are slow, distant or full.
     pub impaired: MemberSet,
     /// Those of `impaired` that are distant.
     pub distant: MemberSet,
+    /// Those of `impaired` that are full.
+    pub full: MemberSet,
     /// The members that have been silent for most of the failure timeout.
     pub silent: MemberSet,
 }
@@ -123,12 +126,17 @@ impl Suspicions {
 /// A member with a later boot may have an unverified disk, for which a switch needs the answers of further members. This
 /// node would not notice the failure of a member with which it shares no replica.
 pub(crate) fn has_majority_of_peers(epoch: &Epoch, context: &NodeContext) -> bool {
+    has_majority_among(epoch.get_named_members(), epoch, context)
+}
+
+/// Like [`has_majority_of_peers`], for a subset `named` of the named members.
+pub(super) fn has_majority_among(named: MemberSet, epoch: &Epoch, context: &NodeContext) -> bool {
     let is_running_peer = |&index: &MemberIndex| {
         let member = epoch.get_member(index);
         context.links.shares_range(member.node)
             && RangeData::find_boot(member.node, context) == member.boot
     };
-    let voters = epoch.get_named_members().iter().filter(is_running_peer).collect();
+    let voters = named.iter().filter(is_running_peer).collect();
     let suspicions = Suspicions::new(epoch, context);
     suspicions.iter_cliques(voters).any(|clique| clique.len() >= epoch.get_quorum_size())
 }
@@ -278,8 +286,8 @@ impl RangeData {
         (0..).zip(&self.nodes).filter(is_in_backoff).map(|(index, _)| index).collect()
     }
 
-    /// Returns the largest set of members that hold the epoch and all reach each other. It has no slow or distant member
-    /// if the others are a majority.
+    /// Returns the largest set of members that hold the epoch and all reach each other. It has no slow, distant or full
+    /// member if the others are a majority. If it needs either, it takes a slow member, with which writes still succeed.
     ///
     /// Among equal sets it keeps the members that are already named, so that a single broken link does not make its two
     /// ends replace each other in turn.
@@ -328,13 +336,17 @@ impl RangeData {
             let cliques = suspicions.iter_cliques(members).filter(is_maximal);
             cliques.map(split_clique).max_by_key(|(set, _)| get_merit(set)).unwrap_or_default()
         };
-        let mut slow = self.find_slow_members(candidates, context);
-        let (mut members, mut distant) = find_clique(candidates.subtract(slow));
-        if members.len() < quorum_size {
-            (slow, (members, distant)) = (MemberSet::default(), find_clique(candidates));
-        }
-        let impaired = slow.iter().chain(distant.iter()).collect();
-        Selection { members, impaired, distant, silent }
+        let select_without = |(slow, full): (MemberSet, MemberSet)| {
+            let (members, distant) = find_clique(candidates.subtract(slow).subtract(full));
+            let impaired = slow.iter().chain(distant.iter()).chain(full.iter()).collect();
+            Selection { members, impaired, distant, full, silent }
+        };
+        let (slow, none) = (self.find_slow_members(candidates, context), MemberSet::default());
+        let full = find_full_members(epoch, context).intersect(candidates);
+        let exclusions = [(slow, full), (none, full), (slow, none)].into_iter();
+        (exclusions.filter(|&exclusion| exclusion != (none, none)).map(select_without))
+            .find(|selection| selection.members.len() >= quorum_size)
+            .unwrap_or_else(|| select_without((none, none)))
     }
 
     /// Returns the round trips between the members, and whether all those between `members` were measured.

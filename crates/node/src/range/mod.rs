@@ -7,6 +7,7 @@ mod copies;
 mod cutover;
 mod distant_backoff;
 mod followers;
+mod full_members;
 mod horizon;
 mod host;
 mod key_index;
@@ -46,11 +47,13 @@ use smallvec::SmallVec;
 pub(crate) use self::adjacent_epochs::{AdjacentEpochs, EpochInput, ReplayedClosings};
 use self::coordinator::CoordinatorState;
 pub(crate) use self::followers::{OutgoingStream, send_item};
+pub(crate) use self::full_members::{excludes_full_members, should_stop_following};
 pub(crate) use self::host::RangeHost;
 pub(crate) use self::later_epochs::{EpochCheck, PeerBoots, agrees_with_later_epochs};
 pub(crate) use self::membership::{
     has_majority_of_peers, is_bare_majority_draining, may_need_replacement,
 };
+pub(crate) use self::planned_changes::get_move_timeout_us;
 pub(crate) use self::queues::KeyStall;
 pub(crate) use self::role::Role;
 pub(crate) use self::snapshot::*;

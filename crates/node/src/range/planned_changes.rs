@@ -32,6 +32,8 @@ enum Readiness {
     Ready,
     Waiting,
     Impossible,
+    /// This learner has been unreachable for so long that the planner should avoid it.
+    Unreachable(NodeId),
     /// The learners have not caught up within the move's timeout.
     TimedOut,
 }
@@ -115,6 +117,9 @@ impl Range {
             Readiness::Ready => return Some(Intent::from_planned(planned)),
             Readiness::Waiting => coordination.planned = Some(planned),
             Readiness::Impossible => coordination.abandon_change(&planned, None, context),
+            Readiness::Unreachable(node) => {
+                coordination.abandon_change(&planned, Some(node), context)
+            }
             Readiness::TimedOut => {
                 context.count_event("move_timed_out");
                 coordination.move_timeout_count += 1;
@@ -171,6 +176,11 @@ impl Range {
         }
         report_lost_learners(&learners, context);
         report_unreachable_learners(epoch.range, &learners, context);
+        if let Some(&node) =
+            learners.iter().find(|&&node| has_outage(node, MIN_MOVE_TIMEOUT_US, context))
+        {
+            return Readiness::Unreachable(node);
+        }
         if learners.iter().any(|&node| {
             context.links.is_suspected(node)
                 || context.is_lost(node)
@@ -193,10 +203,7 @@ impl Range {
         for &node in &learners {
             context.links.monitor_peer(node, context.get_time_us());
             if is_reminder_due {
-                let epoch = Box::new(epoch.clone());
-                let range_bytes = self.data.durable.state.get_memory_use().stored_bytes;
-                let message = PeerMessage::OfferReplica { epoch, range_bytes };
-                context.links.send_message(node, &message);
+                self.offer_replica(node, context);
             }
         }
         if !self.data.has_ready_learners(nodes, context) {
@@ -206,11 +213,18 @@ impl Range {
         Readiness::Ready
     }
 
+    /// Tells `node` the epoch and the size of the range.
+    pub(super) fn offer_replica(&self, node: NodeId, context: &mut NodeContext) {
+        let epoch = Box::new(self.get_epoch().clone());
+        let range_bytes = self.data.durable.state.get_memory_use().stored_bytes;
+        context.links.send_message(node, &PeerMessage::OfferReplica { epoch, range_bytes });
+    }
+
     /// Limits the wait for the learners in `nodes`, which blocks the range's other changes. Each expiry doubles the
     /// timeout, so that a copy of any duration can end.
     ///
-    /// A repair has no timeout, because the next plan could have another target, which would discard the copy. If its
-    /// member returns, the timeout starts `replacement_timeout_ms` later: after another failure of that member, the move
+    /// A repair has no timeout, because the next plan could have another target, which would discard the copy. Its
+    /// learner refuses it instead if the copy does not progress. If its member returns, the timeout starts `replacement_timeout_ms` later: after another failure of that member, the move
     /// needs that long to count as a repair again.
     fn check_move_timeout(&mut self, nodes: &[NodeId], context: &NodeContext) -> Readiness {
         let is_repair = self.is_repair(nodes, context);
@@ -221,8 +235,7 @@ impl Range {
                 Some(now_us.saturating_add(replacement_timeout_us));
             return Readiness::Waiting;
         }
-        let timeout_us = replacement_timeout_us
-            .max(MIN_MOVE_TIMEOUT_US)
+        let timeout_us = get_move_timeout_us(context)
             .saturating_mul(2u64.saturating_pow(coordination.move_timeout_count));
         let since_us = *coordination.latest_change.waiting_since_us.get_or_insert(now_us);
         if now_us < since_us.saturating_add(timeout_us) {
@@ -255,14 +268,25 @@ fn report_lost_learners(learners: &[NodeId], context: &mut NodeContext) {
     }
 }
 
+/// Returns whether `node` has been unreachable for over `timeout_us`.
+fn has_outage(node: NodeId, timeout_us: u64, context: &NodeContext) -> bool {
+    context.links.find_peer(node).is_some_and(|peer| {
+        peer.is_suspected() && peer.get_outage_us(context.get_time_us()) > timeout_us
+    })
+}
+
+/// Returns how long a move waits for its copy, and a learner for progress.
+pub(crate) fn get_move_timeout_us(context: &NodeContext) -> u64 {
+    (context.get_settings().replacement_timeout_ms * 1000).max(MIN_MOVE_TIMEOUT_US)
+}
+
 /// Reports the `learners` that have been unreachable for the replacement timeout and have no replica. No range monitors
 /// such a node as a member, so the configuration log would plan the same move for ever.
 fn report_unreachable_learners(range: RangeId, learners: &[NodeId], context: &mut NodeContext) {
     let (now_us, timeout_us) =
         (context.get_time_us(), context.get_settings().replacement_timeout_ms * 1000);
     for &node in learners {
-        let peer = context.links.find_peer(node);
-        if peer.is_some_and(|peer| peer.is_suspected() && peer.get_outage_us(now_us) > timeout_us)
+        if has_outage(node, timeout_us, context)
             && context.iter_assigned_routes(node).next().is_none()
         {
             context.events.report_unreachable(range, node, now_us);

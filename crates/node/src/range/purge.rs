@@ -7,6 +7,7 @@ use epochkv_consensus::NodeId;
 
 use super::Range;
 use super::coordinator::restart_timer;
+use super::full_members::excludes_full_members;
 use super::successors::Intent;
 use crate::context::NodeContext;
 use crate::format::Transition;
@@ -20,7 +21,20 @@ const MIN_TOMBSTONE_PERCENT: u64 = 2;
 impl Range {
     /// Returns the member with the least room for data, unless all have room.
     pub fn find_fullest_member(&self, context: &NodeContext) -> Option<(Fullness, NodeId)> {
-        context.get_capacity().find_fullest(context.get_own_id(), &self.data.nodes)
+        context
+            .get_capacity()
+            .find_fullest(context.get_own_id(), |node| self.data.nodes.contains(&node))
+    }
+
+    /// Like [`Self::find_fullest_member`], for the members that must store a write. A full member that is not named stops
+    /// following instead.
+    pub fn find_fullest_voter(&self, context: &NodeContext) -> Option<(Fullness, NodeId)> {
+        let is_voter = |node| {
+            self.get_epoch().find_member(node).is_some_and(|index| {
+                self.data.named_members.contains(index) || !excludes_full_members(context)
+            })
+        };
+        context.get_capacity().find_fullest(context.get_own_id(), is_voter)
     }
 
     /// Returns whether the range is too large, and a purge would do more about that than a split.

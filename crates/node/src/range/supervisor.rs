@@ -136,6 +136,8 @@ impl Range {
         let selection = self.data.select_members(epoch, MemberSet::default(), context);
         let selected = selection.members;
         self.data.record_distant_members(selection.distant, context.get_time_us());
+        // A node near its limit would otherwise leave and return with each expiry of request records.
+        self.data.record_distant_members(selection.full, context.get_time_us());
         let suspected_count = self
             .iter_other_nodes(epoch.get_named_members())
             .filter(|&node| context.links.is_suspected(node))
@@ -355,7 +357,7 @@ impl Range {
     /// Returns the reason, if any, to replace the epoch by one that names the selected members.
     fn find_recovery_trigger(
         &self,
-        Selection { members: selected, impaired, .. }: Selection,
+        Selection { members: selected, impaired, full, .. }: Selection,
         context: &NodeContext,
     ) -> Option<RecoveryTrigger> {
         let epoch = self.get_epoch();
@@ -386,8 +388,10 @@ impl Range {
         if !failed.is_empty() {
             let is_stalled = !working.contains_all(self.get_proposers())
                 || working.len() < epoch.get_quorum_size();
-            let is_urgent = is_stalled || context.is_leaving();
+            // A full member still votes. Equal nodes become full within the debounce delay, and then all stay.
+            let is_urgent = (is_stalled && !full.contains_all(failed)) || context.is_leaving();
             let reason = match impaired.contains_all(failed) {
+                true if full.contains_all(failed) => self.describe_event(failed, "is full"),
                 true => self.describe_event(failed, "is slow or distant"),
                 false => self.describe_failure(failed),
             };

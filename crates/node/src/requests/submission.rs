@@ -281,7 +281,7 @@ impl RequestRouter {
         command: &Command,
         context: &NodeContext,
     ) -> Result<(), Refusal> {
-        let Some(fullest @ (fullness, _)) = range.find_fullest_member(context) else {
+        let Some(fullest @ (fullness, _)) = range.find_fullest_voter(context) else {
             return Ok(());
         };
         let is_accepted = match fullness {

@@ -184,7 +184,7 @@ impl RequestRouter {
 /// Refuses a request with several operations if a member has used its reserve. Each of its deletes would count as freeing
 /// the same value.
 pub(super) fn refuse_if_exhausted(range: &Range, context: &NodeContext) -> Result<(), Refusal> {
-    let Some(fullest @ (Fullness::Exhausted, _)) = range.find_fullest_member(context) else {
+    let Some(fullest @ (Fullness::Exhausted, _)) = range.find_fullest_voter(context) else {
         return Ok(());
     };
     let (own_id, settings) = (context.get_own_id(), context.get_settings());

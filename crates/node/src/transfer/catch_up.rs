@@ -1,11 +1,13 @@
 //! The catch-up of one range: whether it is still needed, and which donor to ask.
 
-use epochkv_consensus::{Epoch, EpochNumber, NodeId};
+use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
 
 use super::incoming_stream::{IncomingStream, has_image_space};
 use crate::context::NodeContext;
 use crate::format::{HeldState, PeerMessage};
-use crate::range::{Range, RangeTable, has_majority_of_peers, is_bare_majority_draining};
+use crate::range::{
+    Range, RangeTable, has_majority_of_peers, is_bare_majority_draining, should_stop_following,
+};
 
 /// The wait before asking for a snapshot of a later epoch, in which the closing usually arrives by itself.
 const CLOSING_WAIT_US: u64 = 600_000;
@@ -15,6 +17,11 @@ const PROBE_INTERVAL_US: u64 = 3_000_000;
 /// How long a learner continues without a reminder from the coordinator.
 const LEARNER_TIMEOUT_US: u64 = 15_000_000;
 
+/// Returns whether the replica of range `id` is missing or quarantined.
+pub(super) fn lacks_state(id: RangeId, ranges: &RangeTable) -> bool {
+    ranges.find(id).is_none_or(|range| range.data.is_quarantined)
+}
+
 /// A range whose state this node needs from a donor.
 #[derive(Debug)]
 pub(super) struct CatchUp {
@@ -23,6 +30,8 @@ pub(super) struct CatchUp {
     /// A node that holds `epoch`. After a move it may be the only one, and no member.
     known_holder: Option<NodeId>,
     learner_until_us: u64,
+    /// When the catch-up began, last received an item, or was last found stalled.
+    pub progressed_at_us: u64,
     next_attempt_us: u64,
     attempt_count: usize,
     /// A lower bound on the size of the image, from the last attempt that ran out of disk space, or the last probe.
@@ -39,6 +48,7 @@ impl CatchUp {
             epoch: epoch.clone(),
             known_holder: None,
             learner_until_us: 0,
+            progressed_at_us: now_us,
             next_attempt_us: if may_close_itself { now_us + CLOSING_WAIT_US } else { 0 },
             attempt_count: 0,
             min_image_bytes: 1,
@@ -61,9 +71,14 @@ impl CatchUp {
         self.epoch.find_member(node).is_some() || self.known_holder == Some(node)
     }
 
-    /// Notes that the coordinator still moves the range to this node.
+    /// Notes that the coordinator still moves the range to this node, or that the copy shrinks a full member.
     pub fn renew_learner(&mut self, now_us: u64) {
         self.learner_until_us = now_us + LEARNER_TIMEOUT_US;
+    }
+
+    /// Withdraws [`Self::renew_learner`].
+    pub fn end_learner(&mut self) {
+        self.learner_until_us = 0;
     }
 
     /// Returns whether the node still requires the epoch, and a copy could still replace what it has.
@@ -90,8 +105,11 @@ impl CatchUp {
         let awaits_space = lacks_space && !has_set_aside_files;
         // A slow node spends its time on forwarding its clients' requests.
         let is_slow_and_optional = context.is_slow() && !self.is_awaited_by_move(context);
-        let is_postponed =
-            (is_slow_and_optional || awaits_space) && has_majority_of_peers(epoch, context);
+        let awaits_room =
+            context.get_time_us() >= self.learner_until_us && should_stop_following(epoch, context);
+        let is_postponed = (awaits_room
+            && !(has_set_aside_files && lacks_state(epoch.range, ranges)))
+            || ((is_slow_and_optional || awaits_space) && has_majority_of_peers(epoch, context));
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 

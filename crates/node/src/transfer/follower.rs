@@ -5,13 +5,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use epochkv_consensus::{DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
-use super::catch_up::CatchUp;
+use super::catch_up::{CatchUp, lacks_state};
 use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent, compute_part_bytes};
-use super::move_budget::MoveBudget;
+use super::move_budget::{MoveBudget, Offer};
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::StreamItem;
-use crate::range::{RangeTable, may_need_replacement};
+use crate::range::{RangeTable, get_move_timeout_us, may_need_replacement};
 
 /// The most snapshots that are requested and not installed, besides those of urgent ranges.
 const MAX_SNAPSHOT_COUNT: usize = 1_024;
@@ -20,6 +20,9 @@ const MAX_CHECKS_PER_TICK: usize = 512;
 /// The average rate at which a node probes images for which its disk has no room, and the least that a probe counts as.
 const PROBE_BYTES_PER_US: u64 = 4;
 const MIN_PROBE_BYTES: u64 = 256 << 10;
+
+/// The time after a rebuild within which the epochs name the node, and it removes its set-aside files.
+const REBUILD_END_US: u64 = 20_000_000;
 
 /// The ranges whose state this node needs from donors.
 #[derive(Debug, Default)]
@@ -37,11 +40,20 @@ pub(crate) struct CatchUps {
     /// The count of requested streams, which is the ID of the next one.
     stream_count: u64,
     next_probe_us: u64,
+    /// When the last part of any snapshot arrived. A donor sends one at a time, so the others wait for their turn.
+    last_part_us: u64,
+    /// When a snapshot last replaced a missing or quarantined replica.
+    last_rebuild_us: Option<u64>,
 }
 
 impl CatchUps {
     pub fn contains(&self, id: RangeId) -> bool {
         self.by_range.contains_key(&id)
+    }
+
+    /// Returns whether a missing or quarantined replica was replaced within [`REBUILD_END_US`].
+    pub fn has_recent_rebuild(&self, now_us: u64) -> bool {
+        self.last_rebuild_us.is_some_and(|at_us| now_us < at_us + REBUILD_END_US)
     }
 
     /// Returns whether a catch-up may ask `node` for a copy.
@@ -84,6 +96,7 @@ impl CatchUps {
     /// A slow node would not vote in the successor, so it refuses balancing, which would cost the range a voter.
     pub fn admit_replica(
         &mut self,
+        coordinator: NodeId,
         epoch: &Epoch,
         range_bytes: u64,
         ranges: &RangeTable,
@@ -93,8 +106,55 @@ impl CatchUps {
             context.count_event("move_refused_by_slow_node");
             return false;
         }
+        if self.detect_stalled_copy(epoch.range, ranges, context) {
+            context.count_event("move_stalled");
+            return false;
+        }
         let is_catching_up = |id| self.by_range.contains_key(&id);
-        self.move_budget.admit_replica(epoch, range_bytes, is_catching_up, ranges, context)
+        let offer = Offer { coordinator, epoch, range_bytes };
+        self.move_budget.admit_replica(offer, is_catching_up, ranges, context)
+    }
+
+    /// Returns whether the copy of range `id` has not progressed for the timeout of a move, and then restarts that timeout.
+    /// So the copy continues if the planner has no other target.
+    fn detect_stalled_copy(
+        &mut self,
+        id: RangeId,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) -> bool {
+        let Some(catch_up) = self.by_range.get_mut(&id) else { return false };
+        let (since_us, now_us) =
+            (catch_up.progressed_at_us.max(self.last_part_us), context.get_time_us());
+        let is_stalled = now_us > since_us + get_move_timeout_us(context)
+            && ranges.find(id).is_none_or(|range| !range.data.supervision.is_caught_up);
+        if is_stalled {
+            catch_up.progressed_at_us = now_us;
+        }
+        is_stalled
+    }
+
+    /// Takes the size that the range of `epoch` has at `coordinator`. This node is a full member, which follows only while
+    /// that frees space. A full disk must also log what it receives, so there the range must have shrunk by a sixteenth.
+    pub fn record_range_size(
+        &mut self,
+        epoch: &Epoch,
+        coordinator: NodeId,
+        range_bytes: u64,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) {
+        let frees_space = ranges.find(epoch.range).is_some_and(|range| {
+            let own_bytes = range.data.durable.state.get_memory_use().stored_bytes;
+            let margin_bytes =
+                own_bytes.div_ceil(16) * u64::from(context.lacks_disk_space(epoch.range));
+            range_bytes.saturating_add(margin_bytes) <= own_bytes
+        });
+        if frees_space {
+            self.start_as_learner(epoch, coordinator, context.get_time_us());
+        } else if let Some(catch_up) = self.by_range.get_mut(&epoch.range) {
+            catch_up.end_learner();
+        }
     }
 
     /// Notes that `coordinator` is moving the range of `epoch` to this node.
@@ -180,10 +240,16 @@ impl CatchUps {
             return None;
         };
         let now_us = context.get_time_us();
+        if matches!(item, StreamItem::Snapshot(_)) {
+            self.last_part_us = now_us;
+        }
+        let is_rebuild = lacks_state(id, ranges);
         match stream.apply_item(id, item, margin_bytes, ranges, context) {
             Ok(event) => {
+                self.by_range.get_mut(&id)?.progressed_at_us = now_us;
                 if matches!(event, Some(StreamEvent::Installed { .. })) {
                     self.awaiting_snapshot.remove(&id);
+                    self.last_rebuild_us = is_rebuild.then_some(now_us).or(self.last_rebuild_us);
                 }
                 return event;
             }

@@ -1,4 +1,4 @@
-//! Decides whether a replica that is moving to this node fits within `max_data_bytes`, and on its disk.
+//! Decides whether a replica that is moving to this node fits within `max_data_bytes`, its memory and its disk.
 //!
 //! A refused move leaves the range on its present members. Without this check, the replacement of one failed node
 //! could double the data of another, which would then refuse the writes of all its ranges, or run out of memory
@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{Epoch, RangeId};
-use epochkv_control::NodeState;
+use epochkv_consensus::{Epoch, NodeId, RangeId};
+use epochkv_control::{NodeCapacity, NodeState};
 
 use crate::context::NodeContext;
 use crate::range::RangeTable;
@@ -23,26 +23,45 @@ pub(crate) struct MoveBudget {
     next_warning_us: u64,
 }
 
-/// Returns the stored size up to which this node takes over the range of `epoch`.
+/// A replica that is offered to this node.
+#[derive(Clone, Copy)]
+pub(super) struct Offer<'a> {
+    pub coordinator: NodeId,
+    pub epoch: &'a Epoch,
+    pub range_bytes: u64,
+}
+
+/// Returns whether the data limit permits `stored_bytes` after the move of `offer`.
 ///
-/// An operator can replace a full node by an empty one, so a move off a draining or lost node may use the reserve.
-fn compute_limit_bytes(epoch: &Epoch, context: &NodeContext) -> u64 {
+/// A move off a draining or lost node may take more than others, but leaves room for writes too. The exception is a node
+/// that holds only ranges of the coordinator, and so no more than it: an operator can replace a full node by an empty one.
+fn is_within_data_limit(
+    stored_bytes: u64,
+    offer: Offer,
+    ranges: &RangeTable,
+    context: &NodeContext,
+) -> bool {
     let settings = context.get_settings();
-    let mut entries =
-        epoch.members.iter().filter_map(|member| context.get_directory().get_node(member.node));
-    match entries.any(|entry| entry.state != NodeState::Active) {
-        true => settings.max_data_bytes.saturating_add(settings.get_reserve_bytes()),
-        false => settings.max_data_bytes / 100 * MAX_AUTOMATIC_PERCENT,
-    }
+    let is_within = |percent| stored_bytes <= settings.max_data_bytes / 100 * percent;
+    let members = offer.epoch.members.iter();
+    let mut entries = members.filter_map(|member| context.get_directory().get_node(member.node));
+    let is_replacement = || {
+        let mut key_ranges = ranges.iter().filter(|range| range.data.id != RangeId::CONFIGURATION);
+        stored_bytes <= settings.max_data_bytes.saturating_add(settings.get_reserve_bytes())
+            && (offer.epoch.range == RangeId::CONFIGURATION
+                || key_ranges.all(|range| range.data.nodes.contains(&offer.coordinator)))
+    };
+    is_within(MAX_AUTOMATIC_PERCENT)
+        || (entries.any(|entry| entry.state != NodeState::Active)
+            && (is_within(NodeCapacity::MAX_PERCENT) || is_replacement()))
 }
 
 impl MoveBudget {
-    /// Returns whether the range of `epoch`, which has `range_bytes`, may move here, and then reserves its size.
+    /// Returns whether the range of `offer` may move here, and then reserves its size.
     /// `is_catching_up` tells which ranges the node still fetches.
-    pub fn admit_replica(
+    pub(super) fn admit_replica(
         &mut self,
-        epoch: &Epoch,
-        range_bytes: u64,
+        offer @ Offer { epoch, range_bytes, .. }: Offer,
         is_catching_up: impl Fn(RangeId) -> bool,
         ranges: &RangeTable,
         context: &mut NodeContext,
@@ -56,12 +75,14 @@ impl MoveBudget {
         }
         let stored_bytes = ranges.get_totals().get_memory_use().stored_bytes
             + self.reserved_bytes.values().sum::<u64>();
-        let limit_bytes = compute_limit_bytes(epoch, context);
-        let disk_limit_bytes = match epoch.range {
+        let machine_limit_bytes = match epoch.range {
             RangeId::CONFIGURATION => u64::MAX,
-            _ => context.get_capacity().get_disk_limit_bytes(),
+            _ => context.get_capacity().get_machine_limit_bytes(),
         };
-        if stored_bytes.saturating_add(range_bytes.max(1)) <= limit_bytes.min(disk_limit_bytes) {
+        let new_bytes = stored_bytes.saturating_add(range_bytes.max(1));
+        if new_bytes <= machine_limit_bytes
+            && is_within_data_limit(new_bytes, offer, ranges, context)
+        {
             self.reserved_bytes.insert(epoch.range, range_bytes);
             return true;
         }
@@ -72,8 +93,8 @@ impl MoveBudget {
                 range = epoch.range.0,
                 range_bytes,
                 stored_bytes,
-                limit_bytes,
-                disk_limit_bytes,
+                max_data_bytes = context.get_settings().max_data_bytes,
+                machine_limit_bytes,
                 "no room for a replica that should move here; add a node to this region, raise max_data_bytes, or free disk space"
             );
         }

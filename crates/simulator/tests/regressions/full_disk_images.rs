@@ -10,15 +10,22 @@ use super::scripts::*;
 
 const KEYS: [&str; 12] = ["m", "n", "o", "p", "q", "r", "s", "t", "u", "v", "w", "x"];
 
-/// Cuts node 3 off from `start_ms` for 8 s, in which 12 keys are written with values of `value_size`.
+/// Cuts node 3 off from `start_ms` for 8 s, in which 12 keys are written with values of `value_size`. Node 1 is full
+/// afterwards, because node 3 would not catch up beside a majority with room.
 fn make_member_stale(start_ms: u64, value_size: usize) -> Script {
     let puts = (start_ms + 4_000..).step_by(100).zip(KEYS);
     [
+        report_node_1_full(start_ms, false),
+        report_node_1_full(start_ms + 7_950, true),
         cut_links(start_ms, &[3], &[1, 2], 8_000),
         cut_links(start_ms, &[1, 2], &[3], 8_000),
         puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, value_size)).collect(),
     ]
     .concat()
+}
+
+fn report_node_1_full(time_ms: u64, is_full: bool) -> Script {
+    create_script(time_ms, Action::ReportDiskFull(NodeId(1), is_full))
 }
 
 /// Returns whether node 3, whose disk is full from 1 s on, waits for disk space during `script`.
@@ -40,6 +47,7 @@ fn create_full_disk_scenario(full_from_ms: u64, script: &[Script], max_log_bytes
         create_script(full_from_ms, Action::ReportDiskFull(NodeId(3), true)),
         script.concat(),
         create_script(30_000, Action::ReportDiskFull(NodeId(3), false)),
+        report_node_1_full(30_000, false),
     ];
     let mut scenario = Scenario {
         replica_count: 3,
@@ -104,6 +112,8 @@ fn restarted_member_reserves_snapshot_space_for_its_log() {
         split_at_keys(),
         make_member_stale(2_000, 1_000_000),
         create_script(12_000, Action::Stop(NodeId(3), 6_000_000)),
+        report_node_1_full(9_951, false),
+        report_node_1_full(17_000, true),
         puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect(),
         create_script(18_005, Action::ReportFreeDiskSpace(NodeId(3), 60 << 20)),
         inject_fault(18_005, &[3], NodeFault::SlowDisk, 4_000),

@@ -1,6 +1,7 @@
 //! Scripted schedules: one for each bug in `journal/simulator-findings.md`, and the hazards of lease reads.
 
 mod abandoned_moves;
+mod capacity;
 mod clock_jumps;
 mod closed_epochs;
 mod contention;

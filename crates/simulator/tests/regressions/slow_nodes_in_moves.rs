@@ -186,9 +186,8 @@ fn repair_times_out_for_a_waiting_change_if_the_failed_member_returns_permanentl
     assert!(report.recorded_epochs[1].find_member(NodeId(4)).is_some());
 }
 
-/// An expected failure: a range has one planned change, and the repair from node 1 to node 6 has no timeout.
+/// A range has one planned change, and the repair from node 1 to node 6 has no other target.
 #[test]
-#[should_panic(expected = "the second failed member is not replaced")]
 fn repair_with_a_stalled_target_blocks_no_second_repair() {
     let list_final_members = |stall_us| {
         let script = [

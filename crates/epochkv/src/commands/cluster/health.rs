@@ -40,7 +40,7 @@ impl Assessment {
     /// Returns what follows "the cluster is".
     pub fn describe_health(&self) -> String {
         let mut text = self.get_health().get_name().to_owned();
-        let is_blocked = |route| self.problems.iter().any(|problem| problem.blocks_writes(route));
+        let is_blocked = |route| Problem::block_writes(&self.problems, route);
         if self.survey.iter_key_routes().any(is_blocked) {
             text += ", and refuses writes";
         }

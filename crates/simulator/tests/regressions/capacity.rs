@@ -1,0 +1,247 @@
+//! A node that is full, slow or short of memory costs no more than a dead one.
+
+use epochkv_consensus::{Epoch, NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
+use epochkv_kv::{Command, Condition, Operation};
+use epochkv_node::{Refusal, Request, Response};
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
+
+use super::scripts::*;
+
+const RANGE_COUNT: usize = 20;
+const GIB: u64 = 1 << 30;
+
+fn format_key(index: usize) -> String {
+    format!("part-{index:02}")
+}
+
+/// Writes one key of each range through node 2, 50 ms apart, and checks each response.
+fn check_writes(time_ms: u64, operation: &Operation, is_expected: fn(&Response) -> bool) -> Script {
+    let check_write = |(index, time_ms): (usize, u64)| {
+        let (key, request_id) = (format_key(index).into(), format!("write-{time_ms}").into());
+        let request = Request::Write(Command { key, request_id, operation: operation.clone() });
+        (time_ms * 1000, Action::CheckResponse(NodeId(2), request, is_expected))
+    };
+    (0..RANGE_COUNT).zip((time_ms..).step_by(50)).map(check_write).collect()
+}
+
+fn create_put(value_size: usize) -> Operation {
+    let value = vec![b'v'; value_size].into();
+    Operation::Put { value, condition: Condition::Always, returns_previous: false }
+}
+
+fn is_written(response: &Response) -> bool {
+    matches!(response, Response::Write(_))
+}
+
+fn check_puts(time_ms: u64, value_size: usize) -> Script {
+    check_writes(time_ms, &create_put(value_size), is_written)
+}
+
+fn check_deletes(time_ms: u64) -> Script {
+    check_writes(time_ms, &Operation::Delete { condition: Condition::Always }, is_written)
+}
+
+fn check_refused_puts(time_ms: u64) -> Script {
+    let is_full = |response: &Response| matches!(response, Response::Refused(Refusal::Full(_)));
+    check_writes(time_ms, &create_put(1), is_full)
+}
+
+fn report_full_disks(time_ms: u64, nodes: &[u32], is_full: bool) -> Script {
+    let report = |&node| (time_ms * 1000, Action::ReportDiskFull(NodeId(node), is_full));
+    nodes.iter().map(report).collect()
+}
+
+/// Restarts `node` with `max_data_bytes`, after `down_ms`.
+fn set_data_limit(time_ms: u64, node: u32, max_data_bytes: u64, down_ms: u64) -> Script {
+    let set_limit = create_script(time_ms, Action::SetDataLimit(NodeId(node), max_data_bytes));
+    [set_limit, inject_fault(time_ms, &[node], NodeFault::Kill, down_ms)].concat()
+}
+
+/// Returns a scenario with `RANGE_COUNT` ranges on `node_count` nodes in five regions. It records the epochs at `end_ms`.
+fn create_scenario(node_count: usize, end_ms: u64, script: &[Script]) -> Scenario {
+    let keys = (1..RANGE_COUNT).map(|index| format_key(index).into()).collect();
+    let script = [
+        send_command(100, 2, ConfigCommand::Split { keys, reason: "test".into() }),
+        create_script(end_ms, Action::RecordAllEpochs),
+        script.concat(),
+    ];
+    let mut scenario = Scenario {
+        machine_regions: (0..node_count).map(|index| index % 5).collect(),
+        initial_node_count: node_count,
+        duration_us: (end_ms + 100) * 1000,
+        ..create_idle_scenario(PinnedProtocol::Dependency, &script)
+    };
+    scenario.settings.replacement_timeout_ms = 20_000;
+    scenario
+}
+
+fn count_replicas(epochs: &[Epoch], node: u32) -> usize {
+    epochs.iter().filter(|epoch| epoch.find_member(NodeId(node)).is_some()).count()
+}
+
+fn list_voter_counts(epochs: &[Epoch]) -> Vec<usize> {
+    let mut counts = Vec::from_iter(epochs.iter().map(|epoch| epoch.get_named_members().len()));
+    counts.dedup();
+    counts
+}
+
+/// Asserts that node 1 has no replica in the last recorded epochs, and that each of them has five voters.
+#[track_caller]
+fn assert_node_1_is_replaced(report: &RunReport) {
+    let epochs = report.recorded_epochs.rchunks(RANGE_COUNT).next().expect("epochs are recorded");
+    assert_eq!((count_replicas(epochs, 1), list_voter_counts(epochs)), (0, vec![5]));
+}
+
+#[test]
+fn ranges_continue_without_a_node_whose_disk_or_memory_is_full_and_then_replace_it() {
+    let report_memory = |time_ms, resident_gib| {
+        create_script(
+            time_ms,
+            Action::ReportResidentMemory(NodeId(1), resident_gib * GIB, 10 * GIB),
+        )
+    };
+    let check_status =
+        create_script(9_000, Action::CheckStatus(NodeId(1), |status| status.is_memory_short));
+    for fault in [
+        [report_full_disks(8_000, &[1], true), report_full_disks(40_001, &[1], false)],
+        [[report_memory(8_000, 9), check_status].concat(), report_memory(40_001, 1)],
+    ] {
+        let script = [fault.concat(), check_puts(11_000, 100), check_puts(35_000, 100)];
+        assert_node_1_is_replaced(&run_passing_scenario(create_scenario(10, 40_000, &script)));
+    }
+}
+
+#[test]
+fn briefly_full_disk_moves_no_replica() {
+    let script = [report_full_disks(8_000, &[1], true), report_full_disks(15_000, &[1], false)];
+    let report = run_passing_scenario(create_scenario(10, 40_000, &script));
+    assert_eq!(report.load_counters.get_count("node_evacuated"), 0);
+    assert_eq!(count_replicas(&report.recorded_epochs, 1), RANGE_COUNT / 2);
+    assert_eq!(list_voter_counts(&report.recorded_epochs), [5]);
+}
+
+#[test]
+fn range_keeps_its_full_members_if_the_others_are_no_majority() {
+    for (full_nodes, voter_count) in [(&[1, 3][..], 3), (&[1, 3, 4], 5), (&[1, 2, 3, 4, 5], 5)] {
+        let script = [
+            report_full_disks(4_000, full_nodes, true),
+            if voter_count == 3 { check_puts(8_000, 100) } else { check_refused_puts(8_000) },
+            check_deletes(10_000),
+            create_script(12_000, Action::CheckReadiness(NodeId(1), voter_count == 5)),
+            report_full_disks(12_001, full_nodes, false),
+        ];
+        let report = run_passing_scenario(create_scenario(5, 12_000, &script));
+        assert_eq!(list_voter_counts(&report.recorded_epochs), [voter_count], "{full_nodes:?}");
+    }
+}
+
+#[test]
+fn full_members_vote_again_when_a_failure_leaves_no_majority_without_them() {
+    let script = [
+        report_full_disks(4_000, &[1, 3], true),
+        check_puts(8_000, 100),
+        inject_fault(10_000, &[4], NodeFault::Kill, 10_000),
+        check_refused_puts(16_000),
+        check_deletes(17_000),
+        report_full_disks(20_001, &[1, 3], false),
+    ];
+    let report = run_passing_scenario(create_scenario(5, 19_000, &script));
+    assert_eq!(list_voter_counts(&report.recorded_epochs), [4]);
+}
+
+#[test]
+fn node_that_fills_and_empties_repeatedly_causes_few_switches() {
+    let toggle_disk =
+        |step: u64| report_full_disks(4_000 + step * 3_000, &[1], step.is_multiple_of(2));
+    let script =
+        [create_script(3_900, Action::RecordAllEpochs), (0..20).flat_map(toggle_disk).collect()];
+    let epochs = run_passing_scenario(create_scenario(5, 64_000, &script)).recorded_epochs;
+    let switch_count = epochs[RANGE_COUNT].number.0 - epochs[0].number.0;
+    assert!((1..=8).contains(&switch_count), "switch_count {switch_count}");
+}
+
+/// The ranges grow to 2 MB while node 1, whose limit is 0.5 MB, is down. No node can take its replicas.
+#[test]
+fn node_that_returns_far_behind_stops_at_its_limit_and_catches_up_after_deletes() {
+    let script = [
+        set_data_limit(3_000, 1, 500_000, 7_000),
+        check_puts(6_000, 100_000),
+        create_script(
+            20_000,
+            Action::CheckStatus(NodeId(1), |status| status.data_bytes < 1_000_000),
+        ),
+        check_puts(20_000, 100_001),
+        check_deletes(22_000),
+    ];
+    let mut scenario = create_scenario(5, 45_000, &script);
+    scenario.settings.transfer_bytes_per_s = 400_000;
+    assert_eq!(list_voter_counts(&run_passing_scenario(scenario).recorded_epochs), [5]);
+}
+
+/// Node 1 stores 1 MB in 10 ranges, and then has a limit of 0.7 MB.
+#[test]
+fn node_above_its_limit_gives_up_only_its_excess() {
+    let script = [
+        check_puts(6_000, 100_000),
+        set_data_limit(8_000, 1, 700_000, 100),
+        check_puts(13_000, 100_000),
+        create_script(50_000, Action::CheckStatus(NodeId(1), |status| status.data_bytes < 650_000)),
+    ];
+    let report = run_passing_scenario(create_scenario(10, 50_000, &script));
+    let replica_count = count_replicas(&report.recorded_epochs, 1);
+    assert!((4..=6).contains(&replica_count), "replica_count {replica_count}");
+    assert_eq!(list_voter_counts(&report.recorded_epochs), [5]);
+}
+
+/// Node 6 is the only spare for node 1 that keeps five regions. It stores 1 MB, and has room for 0.5 MB more.
+#[test]
+fn repair_does_not_fill_its_target() {
+    let script = [
+        check_puts(6_000, 100_000),
+        set_data_limit(8_000, 6, 1_550_000, 100),
+        create_script(12_000, Action::DeclareLost(NodeId(1))),
+        create_script(
+            30_000,
+            Action::CheckStatus(NodeId(6), |status| {
+                (1_200_000..1_550_000).contains(&status.data_bytes)
+            }),
+        ),
+        set_data_limit(30_001, 6, epochkv_node::Settings::default().max_data_bytes, 10),
+    ];
+    assert_passes(create_scenario(10, 30_000, &script));
+}
+
+#[test]
+fn node_that_stays_slow_is_replaced() {
+    let stall_node = |time_ms| {
+        let stop = create_script(time_ms, Action::Stop(NodeId(1), 250_000));
+        [stop, send_puts(time_ms + 300, &[1], 1)].concat()
+    };
+    let script = [(8_000..85_000).step_by(500).flat_map(stall_node).collect()];
+    assert_node_1_is_replaced(&run_passing_scenario(create_scenario(10, 85_000, &script)));
+}
+
+/// Nodes 6 and 11 are the spares for node 1, and node 6 receives no copy.
+#[test]
+fn repair_whose_copy_does_not_progress_gets_another_target() {
+    let script = [
+        create_script(8_000, Action::StallBulkChannel(NodeId(6), 100_000_000)),
+        inject_fault(8_000, &[1], NodeFault::Kill, 100_000),
+    ];
+    let report = run_passing_scenario(create_scenario(11, 107_000, &script));
+    assert_ne!(report.load_counters.get_count("move_stalled"), 0);
+    assert_node_1_is_replaced(&report);
+}
+
+/// As above, and node 6 fails long before it would count as unreachable.
+#[test]
+fn repair_whose_target_is_unreachable_gets_another_target() {
+    let script = [
+        inject_fault(8_000, &[6], NodeFault::Kill, 100_000),
+        create_script(9_000, Action::DeclareLost(NodeId(1))),
+    ];
+    let mut scenario = create_scenario(11, 107_000, &script);
+    scenario.settings.replacement_timeout_ms = 300_000;
+    assert_eq!(count_replicas(&run_passing_scenario(scenario).recorded_epochs, 1), 0);
+}
