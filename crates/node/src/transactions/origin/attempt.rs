@@ -55,6 +55,8 @@ pub(super) struct AttemptState {
     /// The monotonic time of `stamp`.
     pub due_at_us: u64,
     pub inquiry_count: usize,
+    /// Whether a key had reported the transaction's record before this attempt started.
+    pub follows_record: bool,
 }
 
 impl PartState {
@@ -116,10 +118,15 @@ impl AttemptState {
         }
     }
 
+    /// Returns the record that an attempt with the same request ID has left on any key.
+    pub fn find_record(&self) -> Option<&WriteResult> {
+        self.parts.iter().filter_map(PartState::find_stored).find(|result| result.is_part_result())
+    }
+
     pub fn decide_verdict(&self, has_exact_results: bool) -> Verdict {
         let iter_stored = || self.parts.iter().filter_map(PartState::find_stored);
         // An operator may have removed the records of the other keys, so one record outweighs what they say.
-        let recorded = iter_stored().find(|result| result.is_part_result());
+        let recorded = self.find_record();
         let final_status = recorded
             .or_else(|| iter_stored().find(|result| result.status != WriteStatus::IdExpired));
         let status = final_status.map(|result| TransactionStatus::from_part_status(result.status));
@@ -133,6 +140,11 @@ impl AttemptState {
         }
         if (0..self.parts.len()).any(|index| self.awaits_part(index, has_exact_results)) {
             return Verdict::Wait;
+        }
+        // A lookup that found nothing may have preceded the part of a concurrent retry, whose record another key has.
+        let is_refused = |part: &PartState| matches!(part.progress, PartProgress::Refused(_));
+        if needs_results && !self.follows_record && self.parts.iter().any(is_refused) {
+            return Verdict::Retry;
         }
         if let Some(status) = status.or(iter_stored().next().map(|_| TransactionStatus::IdExpired))
         {
@@ -163,5 +175,42 @@ impl AttemptState {
             PartProgress::No => PartAnswer::FailedEarly,
             _ => PartAnswer::Missing,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lookup_without_a_record_is_repeated_once_another_key_has_shown_one() {
+        let decide_verdict = |follows_record| {
+            let record = WriteResult {
+                status: WriteStatus::Applied,
+                version: 1,
+                was_present: false,
+                counter: Some(0),
+                previous_value: Some("".into()),
+            };
+            let refusal = Refusal::Full("the node is full".into());
+            let create_part = |progress| PartState {
+                proposer: NodeId(1),
+                progress,
+                returns_values: true,
+                confirmed_at_us: 0,
+            };
+            let parts = [PartProgress::Refused(refusal.into()), PartProgress::Stored(record)];
+            let attempt = AttemptState {
+                stamp: Timestamp(1),
+                lead_us: 0,
+                parts: parts.map(create_part).into(),
+                due_at_us: 0,
+                inquiry_count: 0,
+                follows_record,
+            };
+            attempt.decide_verdict(true)
+        };
+        assert_eq!(decide_verdict(false), Verdict::Retry);
+        assert_eq!(decide_verdict(true), Verdict::Answer(TransactionStatus::Applied));
     }
 }

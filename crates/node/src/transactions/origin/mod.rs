@@ -68,6 +68,8 @@ struct PendingTransaction {
     min_lead_us: u32,
     /// Whether a key has reported the request ID as used.
     has_used_id: bool,
+    /// Whether a key has reported the record of this transaction.
+    has_record: bool,
     /// The size of the results in `attempts`.
     result_bytes: usize,
     release: Release,
@@ -158,6 +160,7 @@ impl Origin {
             last_stamp: Timestamp(0),
             min_lead_us: 0,
             has_used_id: false,
+            has_record: false,
             result_bytes: 0,
             release: Release::Immediately,
         };
@@ -225,6 +228,7 @@ impl Origin {
             parts: states,
             due_at_us,
             inquiry_count: 0,
+            follows_record: pending.has_record,
         });
         pending.publish_open_attempts(parts);
     }
@@ -268,6 +272,7 @@ impl Origin {
         parts: &mut NodeParts,
     ) {
         let pending = self.transactions.get_mut(&counter).expect("the attempt was just found");
+        pending.has_record |= pending.attempts[index].find_record().is_some();
         match pending.attempts[index].decide_verdict(pending.has_exact_results) {
             Verdict::Wait if pending.attempts[index].is_void() => {
                 pending.publish_open_attempts(parts)
