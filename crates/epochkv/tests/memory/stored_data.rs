@@ -136,6 +136,11 @@ async fn full_node_bounds_the_records_of_deletes_and_still_accepts_one_that_free
     assert!(get_max_data_bytes(&cluster).await <= MAX_DATA_BYTES + 2 * MIB);
     let error = client.delete("absent").await.unwrap_err();
     assert!(error.to_string().contains("exhausted its reserve"), "{error}");
+    // A read of several keys stores a tombstone for each absent one, and nothing for the others.
+    let states = client.get_many(["large/0", "large/1"]).await.unwrap();
+    assert!(states.iter().all(|state| state.value == Some(create_value(MAX_VALUE_SIZE))));
+    let error = client.get_many(["large/0", "absent"]).await.unwrap_err();
+    assert_eq!(error.get_refusal_reason(), Some(RefusalReason::Full), "{error}");
     for index in 0..4 {
         assert_eq!(
             client.delete(format!("large/{index}")).await.unwrap().status,

@@ -169,12 +169,17 @@ impl RequestRouter {
         context: &NodeContext,
     ) -> Result<(), Refusal> {
         if part.is_read_part() {
-            // It stores at most a tombstone, so it may use the reserve of a full node.
             let is_admitted =
                 Admission::admits_write(range.replica.get_log(), context.get_settings());
             is_admitted.then_some(()).ok_or(Refusal::Overloaded)?;
+            // It stores only the tombstone of an absent key, which may use the reserve of a full node.
+            return refuse_if_exhausted(range, context).or_else(|refusal| {
+                let store = range.data.durable.state.find_store();
+                let is_present = store.is_some_and(|store| store.get(&part.key).value.is_some());
+                is_present.then_some(()).ok_or(refusal)
+            });
         }
-        if part.is_read_part() || part.operations.len() > 1 {
+        if part.operations.len() > 1 {
             refuse_if_exhausted(range, context)?;
         }
         part.iter_commands().try_for_each(|command| self.check_write(range, &command, context))
