@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
 use epochkv_kv::{
     Command, Condition, Expiry, ExpiryCondition, HoldAction, HoldLeg, HoldRequest,
     LifetimeOperation, Operation, ReadResult, WriteStatus, parse_counter,
@@ -111,6 +112,22 @@ fn assert_change_time(report: &RunReport, expected: Option<i64>, times_ms: Range
         reads[index].0
     );
     assert!(reads[index..].iter().all(has_changed), "{:?}", &reads[index..]);
+}
+
+#[test]
+fn hold_ends_at_its_time_through_switches() {
+    for protocol in PROTOCOLS {
+        // A verification opens a new epoch in every range.
+        let switches = (CREATION_MS + 1_000..18_000)
+            .step_by(3_000)
+            .flat_map(|time_ms| send_command(time_ms, 5, ConfigCommand::Verify));
+        let script = [
+            create_hold(CREATION_MS, 0, 10_000),
+            switches.collect(),
+            poll_key("leg/1", 6_000..18_000),
+        ];
+        assert_change_time(&run_script(protocol, &script), Some(CAPACITY), 15_000..16_000);
+    }
 }
 
 #[test]
@@ -302,6 +319,29 @@ fn minority_of_wrong_clocks_changes_no_deadline() {
     }
 }
 
+/// Node 5 takes the requests 3 s after the step of its clock, while a forward step could still be its peers' lag.
+#[test]
+fn recent_clock_step_never_shortens_a_deadline_and_extends_it_by_at_most_the_step() {
+    let run_with_offset = |offset_ms| {
+        let offsets = [1, 5]
+            .map(|node| create_script(START_MS, Action::SetWallOffset(NodeId(node), offset_ms)));
+        let holds = (0..16).flat_map(|index| create_hold(CREATION_MS, index, 3_000));
+        run_script(LEADER, &[offsets.concat(), holds.collect(), poll_key("leg/1", 6_000..20_000)])
+    };
+    for (offset_ms, end_ms) in [(-3_600_000, 8_700), (-10_000, 8_700), (10_000, 18_700)] {
+        let report = run_with_offset(offset_ms);
+        assert_change_time(&report, Some(CAPACITY), 8_000..end_ms);
+        for (time_ms, state) in list_reads(&report).iter().filter(|(time_ms, _)| *time_ms < 8_000) {
+            let counter = state.value.as_deref().and_then(parse_counter);
+            assert_eq!(counter, Some(CAPACITY - 2 * 16), "Response at {time_ms} ms");
+        }
+    }
+    // Node 5 refuses the holds, and the simulator's clients repeat some of them at other nodes.
+    let report = run_with_offset(3_600_000);
+    assert_eq!(list_hold_statuses(&report), []);
+    assert_change_time(&report, Some(CAPACITY), 8_000..18_700);
+}
+
 #[test]
 fn fast_clock_in_a_bare_majority_extends_no_deadline() {
     // Each has its own request ID, because the simulator's clients cancel some refused ones.
@@ -340,6 +380,21 @@ fn stopped_monotonic_clock_shortens_no_deadline() {
         ];
         assert_change_time(&run_script(LEADER, &script), None, put_ms + 10_000..put_ms + 17_000);
     }
+}
+
+/// An expected failure: until node 5 has new readings, nothing shows it the stop, and it computes the deadline from its old time.
+#[test]
+#[should_panic(expected = "WrongResult")]
+fn stop_of_both_clocks_shortens_no_deadline() {
+    const STOP_MS: u64 = 20_000;
+    let put_ms = CREATION_MS + STOP_MS + 1;
+    let script = [
+        inject_fault(CREATION_MS, &[5], NodeFault::Freeze, STOP_MS),
+        create_script(CREATION_MS + 1, Action::SetWallOffset(NodeId(5), -(STOP_MS as i64))),
+        send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
+        poll_key("lock", put_ms + 500..put_ms + 18_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, put_ms + 10_000..put_ms + 17_000);
 }
 
 #[test]
