@@ -1,6 +1,6 @@
 // Sends the commands on standard input as one go-redis pipeline, and prints the replies. Both are JSON.
 //
-// Debian has go-redis 5, which does not retry by default. MaxRetries has the default of go-redis 8 and 9.
+// Debian has go-redis 5. Unlike go-redis 9, it resends no pipeline after a read timeout, and reports that timeout instead.
 package main
 
 import (

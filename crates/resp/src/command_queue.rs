@@ -39,7 +39,8 @@ pub struct CommandQueue {
     first_sequence: u64,
     /// All commands before this sequence number are answered, and the one with it is not.
     answered_end: u64,
-    /// Each deadline, with the end of the sequence numbers that have it. Both ascend, and all ends exceed `answered_end`.
+    /// Each deadline, with the end of the sequence numbers that have it. The ends ascend, and all exceed `answered_end`.
+    /// A deadline takes effect only once the earlier commands are answered.
     deadlines: VecDeque<(Instant, u64)>,
     /// The memory that `entries` holds.
     size: usize,

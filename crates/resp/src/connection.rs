@@ -23,6 +23,7 @@ use super::catalog::{Handler, Specification};
 use super::command_queue::{MIN_VALUE_ESTIMATE, PRECHARGED_REPLY_SIZE};
 use super::decoder::{Decoder, Input, MAX_ARGUMENT_COUNT};
 use super::input_deadline::InputDeadline;
+use super::input_delay::InputDelay;
 use super::key_queue::RequestOptions;
 use super::output::Output;
 use super::pipeline::Pipeline;
@@ -61,6 +62,7 @@ struct Connection<'a> {
     decoder: Decoder,
     pipeline: Pipeline,
     input_deadline: InputDeadline,
+    input_delay: InputDelay,
     input: BytesMut,
     output: Output,
     memory: &'a ClientMemory,
@@ -107,6 +109,13 @@ pub async fn serve_connection(
     loop {
         let now = get_time();
         connection.process_commands(now);
+        if connection.input_delay.has_backlog() && !connection.is_input_blocked {
+            let unread_size;
+            (reader, writer, unread_size) = get_unread_size(reader, writer)?;
+            if unread_size == 0 {
+                connection.input_delay = InputDelay::default();
+            }
+        }
         if connection.is_idle() {
             let mut unread_size = 0;
             if connection.input_deadline.has_backlog() {
@@ -230,6 +239,7 @@ impl<'a> Connection<'a> {
                 listener_state.context.limits.max_requests_per_connection.max(1),
             ),
             input_deadline: InputDeadline::default(),
+            input_delay: InputDelay::default(),
             input: BytesMut::new(),
             output: Output::default(),
             memory,
@@ -248,6 +258,7 @@ impl<'a> Connection<'a> {
     fn record_input(&mut self, size: usize) {
         self.is_closing = size == 0;
         self.input_deadline.record_input(size);
+        self.input_delay.record_input(size);
         // Discarded input would let a client keep its unread replies for as long as it sends.
         if !self.is_discarding_input() {
             self.memory.record_progress(size);
@@ -283,6 +294,7 @@ impl<'a> Connection<'a> {
         self.session.refresh_role();
         if self.pipeline.take_has_failure() {
             self.failed_at = Some(now);
+            self.input_delay.record_failure();
         }
         // A client resends the commands without a reply, and they would precede its repetition of the failed one.
         if self.has_input_at_shutdown && self.failed_at.is_some() {
@@ -314,6 +326,7 @@ impl<'a> Connection<'a> {
         };
         self.is_input_blocked = !has_capacity && !self.is_discarding_input();
         if self.is_input_blocked {
+            self.input_delay.record_blocked_input(now);
             self.input_deadline
                 .record_blocked_input(now, self.listener_state.context.request_timeout);
             // The client may read only after it has sent the rest. Without further events, `DEADLOCK_TIMEOUT` ends this state.
@@ -338,7 +351,16 @@ impl<'a> Connection<'a> {
                 if task.is_write() && !task.has_client_id() {
                     self.input_deadline.record_write_without_id();
                 }
-                self.pipeline.push_task(task, version, now);
+                match self.input_delay.find_arrival_time() {
+                    Some(arrival_time) => {
+                        // The replies up to the write may have left, while the client awaits the others.
+                        if self.input_deadline.has_write_without_id() {
+                            self.pipeline.advance_deadlines();
+                        }
+                        self.pipeline.push_delayed_task(task, version, arrival_time, now);
+                    }
+                    None => self.pipeline.push_task(task, version, now),
+                }
             }
             Action::Reply(reply) | Action::Close(reply) => self.pipeline.push_reply(reply, version),
         }

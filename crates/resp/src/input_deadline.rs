@@ -24,6 +24,10 @@ impl InputDeadline {
         self.has_write_without_id = true;
     }
 
+    pub fn has_write_without_id(&self) -> bool {
+        self.has_write_without_id
+    }
+
     /// Notes that the connection does not read at `now`.
     pub fn record_blocked_input(&mut self, now: Instant, request_timeout: Duration) {
         if self.has_write_without_id && self.missing_size == 0 {

@@ -14,6 +14,7 @@ mod expiry;
 mod handshake;
 mod inline;
 mod input_deadline;
+mod input_delay;
 mod key_queue;
 mod output;
 mod pattern;

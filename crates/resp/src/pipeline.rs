@@ -101,11 +101,35 @@ impl Pipeline {
         self.commands.push_reply(reply, version);
     }
 
+    /// Like [`Self::push_task`], for a command that has been unread since `arrival_time`.
+    pub fn push_delayed_task(
+        &mut self,
+        task: Task,
+        version: Version,
+        arrival_time: Instant,
+        now: Instant,
+    ) {
+        if self.compute_deadline(arrival_time) <= now + self.deadline_advance {
+            self.push_reply(Reply::from_refusal(task.is_write(), TIMED_OUT), version);
+        } else {
+            self.push_task(task, version, arrival_time);
+        }
+    }
+
+    /// Applies the shorter timeout of a pipeline with a write without a request ID.
+    pub fn advance_deadlines(&mut self) {
+        self.deadline_advance = self.request_timeout / 3;
+    }
+
+    fn compute_deadline(&self, arrival_time: Instant) -> Instant {
+        arrival_time + self.request_timeout + RESPONSE_MARGIN
+    }
+
     /// Appends a command that needs the node, and has arrived at `now`.
     pub fn push_task(&mut self, task: Task, version: Version, now: Instant) {
-        let deadline = now + self.request_timeout + RESPONSE_MARGIN;
+        let deadline = self.compute_deadline(now);
         if task.is_write() && !task.has_client_id() {
-            self.deadline_advance = self.request_timeout / 3;
+            self.advance_deadlines();
         }
         let sequence = self.commands.push_task(task, version, deadline);
         let keys = self.commands.get_task(sequence).get_keys();

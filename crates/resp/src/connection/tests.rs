@@ -168,6 +168,38 @@ async fn only_a_pipeline_that_is_unsafe_to_resend_fails_within_3_s() {
     }
 }
 
+/// A new connection admits 128 reads at once. go-redis has one timeout for all replies, and would apply the write again.
+#[tokio::test(start_paused = true)]
+async fn pipeline_above_the_read_limit_fails_within_3_s() {
+    let reads: String = (0..600).map(|index| format!("GET {index}\r\n")).collect();
+    for commands in [format!("SET a 1\r\n{reads}"), format!("{reads}SET a 1\r\n")] {
+        for is_refused in [false, true] {
+            let mut connection = TestConnection::new();
+            let requests = connection.submit_commands(&commands).await;
+            connection.run_connection(Duration::from_millis(2_500)).await;
+            for (_, tag, sink) in requests.iter().filter(|_| is_refused) {
+                sink.send(*tag, Response::Refused(Refusal::Unavailable));
+            }
+            connection.run_connection(Duration::from_millis(400)).await;
+            if !is_refused && commands.starts_with("GET") {
+                // The write is unread while the first reads have their whole timeout. The client may have resent it by then.
+                connection.run_connection(Duration::from_millis(1_400)).await;
+                let requests = connection.node.take_requests();
+                assert!(requests.iter().all(|(request, ..)| request.find_written_key().is_none()));
+            }
+            for command in commands.lines() {
+                assert!(connection.has_unread_reply(), "{command}, is_refused {is_refused}");
+                assert!(connection.read_error_code().starts_with("-UN"));
+            }
+
+            connection.node.take_requests();
+            connection.submit_commands("SET b 1\r\n").await;
+            connection.run_connection(Duration::from_millis(2_600)).await;
+            assert!(!connection.has_unread_reply(), "a later command must have its own timeout");
+        }
+    }
+}
+
 /// The client sends the next write before or after it has read the error, or an hour later.
 #[tokio::test(start_paused = true)]
 async fn unknown_write_is_cancelled_before_the_next_one_after_any_pause() {
