@@ -69,14 +69,14 @@ groups:
         expr: max by (node) (epochkv_problem{kind="disk-full"})
         labels: { severity: critical, kind: disk-full }
         annotations:
-          summary: "The disk of node {{ $labels.node }} is full, so its ranges refuse new data"
+          summary: "The disk of node {{ $labels.node }} is full, so it accepts no new data"
           description: Free space or enlarge the disk. Delete no file inside data_directory.
 
       - alert: EpochkvDataLimitReached
         expr: max by (node) (epochkv_problem{kind="data-limit"})
         labels: { severity: critical, kind: data-limit }
         annotations:
-          summary: "Node {{ $labels.node }} is above max_data_bytes, so its ranges refuse new data"
+          summary: "Node {{ $labels.node }} is above max_data_bytes or near its memory limit, so it accepts no new data"
           description: Delete keys, add nodes, or raise max_data_bytes.
 
       - alert: EpochkvNodeOverloaded

@@ -7,7 +7,10 @@
 | `full-disk-blocks-writes.py` | Half of all writes failed, and nothing had moved after 330 s | 10 of 2,280 writes failed, all in the first pipeline. The node ended without replicas. |
 | `region-repair-fills-node.py` | 71 of 81 replicas went to one region, which filled | The fullest node reached 85%, and 0 of 5,920 writes failed |
 
-The figures before are those of `FAULTS.md`, and those after are of one run each. There were three causes. A write was refused for the fullest *member*, voting or not.
+The figures before are those of `FAULTS.md`, and those after were the same in two runs. In a third trial, one of ten processes was stopped for 250 of every 500 ms:
+after 85 s it had no replica, the cluster was healthy, and 0 of 13,900 writes had failed. The growth from 45 to 50 nodes ran only in the state machine.
+
+There were three causes. A write was refused for the fullest *member*, voting or not.
 Placement knew only range counts. A repair had no timeout, because a timeout discards a long copy.
 
 ## What each change gains
