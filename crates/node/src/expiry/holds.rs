@@ -14,7 +14,7 @@ use epochkv_kv::{
 
 use super::assign_deadlines;
 use crate::context::NodeContext;
-use crate::requests::{Caller, InternalResponse, check_request_version};
+use crate::requests::{Caller, InternalResponse};
 use crate::transactions::NodeParts;
 use crate::{Refusal, Request, Response};
 
@@ -101,9 +101,6 @@ fn create_first_step(
     request: Request,
     context: &NodeContext,
 ) -> Result<(Request, Option<[Bytes; 3]>), Refusal> {
-    if context.get_metadata().cluster_id.is_some() {
-        check_request_version(&request, context)?;
-    }
     let Request::Hold(request) = request else { panic!("{request:?} is no request on a hold") };
     request.validate_arguments().map_err(|error| Refusal::Invalid(error.to_string()))?;
     let HoldRequest { key, request_id, action } = *request;

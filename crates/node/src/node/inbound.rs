@@ -11,7 +11,7 @@ use crate::job::JobOutcome;
 use crate::network::Peer;
 use crate::proposal_streams::StreamEntry;
 use crate::range::EpochInput;
-use crate::requests::Caller;
+use crate::requests::{Caller, VersionCheck};
 use crate::transfer::{FollowRequest, StreamEvent};
 use crate::{Channel, ClusterVersion, FrameError, JobResult, Node, Request, Response, StateDigest};
 
@@ -30,12 +30,17 @@ impl Node {
         call_id: u64,
         mut request: Request,
     ) {
+        let caller = Caller::Client { client, call_id, is_ordered };
+        if let Some(check) = VersionCheck::from_request(&request, &self.context) {
+            let Self { requests, ranges, context, .. } = self;
+            return requests.start_version_check(check, caller, ranges, context);
+        }
         if matches!(request, Request::Hold(_)) {
             let (expiry, mut parts) = self.borrow_expiry();
             return expiry.holds.start_request(call_id, request, &mut parts);
         }
         match assign_deadlines(&mut request, &self.context) {
-            Ok(()) => self.start_request(request, Caller::Client { client, call_id, is_ordered }),
+            Ok(()) => self.start_request(request, caller),
             Err(refusal) => self.context.outbox.push_response(
                 call_id,
                 Response::Refused(refusal),

@@ -191,6 +191,7 @@ mod tests {
             open_attempt_count: 1,
             tried: Default::default(),
             deferred_refusal: None,
+            checked_version: None,
         }
     }
 
@@ -253,6 +254,7 @@ mod tests {
                 open_attempt_count,
                 tried: Default::default(),
                 deferred_refusal: is_deferred.then(|| Box::new(Refusal::Full(String::new()))),
+                checked_version: None,
             };
             let result = WriteResult {
                 status: WriteStatus::IdExpired,

@@ -10,6 +10,7 @@ mod retries;
 mod routing;
 mod submission;
 mod transactions;
+mod version_check;
 
 use std::collections::VecDeque;
 
@@ -21,8 +22,8 @@ use self::configuration_entries::ConfigurationEntries;
 use self::pending::PendingTable;
 use self::redirecting_peers::RedirectingPeers;
 pub(crate) use self::routing::get_attempt_timeout_us;
-pub(crate) use self::submission::check_request_version;
 pub(crate) use self::transactions::{InternalResponse, limit_result, refuse_large_result};
+pub(crate) use self::version_check::VersionCheck;
 use crate::admission::{Admission, Cycle, Intake, PendingLoad};
 use crate::context::NodeContext;
 use crate::format::RelayPath;
@@ -96,6 +97,8 @@ struct PendingRequest {
     tried: SmallVec<[NodeId; 4]>,
     /// The answer to a write that must not execute, unless a read finds the result of its request ID.
     deferred_refusal: Option<Box<crate::Refusal>>,
+    /// Set if `request` is the read of a [`VersionCheck`]: the cluster version that the client's request needs.
+    checked_version: Option<crate::ClusterVersion>,
 }
 
 /// Admits the requests of a node, takes each to a replica that serves, and answers it.

@@ -3,6 +3,7 @@
 use epochkv_consensus::{BootId, NodeId, Release};
 use epochkv_kv::{Operation, WriteStatus};
 
+use super::version_check::convert_read_response;
 use super::{Caller, InternalResponse, PendingRequest, RequestRouter};
 use crate::context::NodeContext;
 use crate::format::PeerMessage;
@@ -54,7 +55,10 @@ impl RequestRouter {
         release: Release,
         context: &mut NodeContext,
     ) {
-        let response = pending.convert_part_result(response);
+        let response = match pending.checked_version {
+            Some(min_version) => convert_read_response(response, min_version, context),
+            None => pending.convert_part_result(response),
+        };
         let response =
             pending.replace_clock_error(pending.replace_uncertain_expiry(response), context);
         let is_uncertain = pending.open_attempt_count > 0 && pending.request.has_effect();

@@ -14,14 +14,14 @@ use super::configuration_entries::ConfigurationEntries;
 use super::first_use::find_first_use_s;
 use super::responses::reply_to_boot;
 use super::submission::{find_carried_result, has_command_time};
-use super::{Caller, Location, PendingRequest, RequestRouter};
+use super::{Caller, Location, PendingRequest, RequestRouter, VersionCheck};
 use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::{PeerMessage, RelayPath};
 use crate::memory::WriteCharge;
 use crate::overlay::MAX_HOP_COUNT;
 use crate::range::{Range, RangeTable};
-use crate::{Refusal, Request, Response};
+use crate::{ClusterVersion, Refusal, Request, Response};
 
 /// How long a request waits for the local replica's switch, or for a silent node, before it tries another replica.
 const ATTEMPT_TIMEOUT_US: u64 = 1_300_000;
@@ -31,7 +31,7 @@ pub(crate) fn get_attempt_timeout_us(context: &NodeContext) -> u64 {
 }
 
 /// Returns the key that selects the range, or `None` for the configuration log.
-fn find_routing_key(request: &Request) -> Option<&[u8]> {
+pub(super) fn find_routing_key(request: &Request) -> Option<&[u8]> {
     match request {
         Request::Get(key) => Some(key),
         Request::Write(command) => Some(&command.key),
@@ -138,6 +138,28 @@ impl RequestRouter {
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) {
+        self.admit_request(request, None, caller, ranges, context);
+    }
+
+    /// Starts the read of a version check. `caller` gets a refusal, which is final only if the read confirms the version.
+    pub fn start_version_check(
+        &mut self,
+        VersionCheck { read, min_version }: VersionCheck,
+        caller: Caller,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
+        self.admit_request(read, Some(min_version), caller, ranges, context);
+    }
+
+    fn admit_request(
+        &mut self,
+        request: Request,
+        checked_version: Option<ClusterVersion>,
+        caller: Caller,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
         // The slots of answered requests would count as load.
         self.pending.release_slots();
         let (now_us, admission) =
@@ -158,6 +180,7 @@ impl RequestRouter {
             open_attempt_count: 0,
             tried: SmallVec::new(),
             deferred_refusal: None,
+            checked_version,
         };
         match admission {
             Ok(()) => {

@@ -7,6 +7,7 @@ use epochkv_kv::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::transactions::refuse_if_exhausted;
+use super::version_check::check_min_version;
 use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::admission::Admission;
 use crate::context::NodeContext;
@@ -27,19 +28,10 @@ impl RequestRouter {
         caller: Caller,
         context: &NodeContext,
     ) -> Result<(), Refusal> {
-        let validity = match request {
-            Request::Write(command) => command.validate_arguments(),
-            Request::Batch(batch) => batch.validate_arguments(),
-            Request::Transaction(transaction) => transaction.validate_for_node(),
-            Request::Hold(_) => {
-                return Err(Refusal::Invalid("a request on a hold cannot be forwarded".into()));
-            }
-            Request::FindResult(query) => query.resolve.validate_arguments(),
-            Request::Get(key) => epochkv_kv::validate_key(key),
-            Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
-            Request::Copy(_) => Ok(()),
-        };
-        validity.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        if matches!(request, Request::Hold(_)) {
+            return Err(Refusal::Invalid("a request on a hold cannot be forwarded".into()));
+        }
+        validate_request(request)?;
         if context.get_metadata().cluster_id.is_none() {
             return Err(Refusal::Uninitialized);
         }
@@ -430,17 +422,24 @@ fn start_read(
     Ok(())
 }
 
+/// Checks the arguments of `request`, which no state of the node affects.
+pub(super) fn validate_request(request: &Request) -> Result<(), Refusal> {
+    let validity = match request {
+        Request::Write(command) => command.validate_arguments(),
+        Request::Batch(batch) => batch.validate_arguments(),
+        Request::Transaction(transaction) => transaction.validate_for_node(),
+        Request::Hold(hold) => hold.validate_arguments(),
+        Request::FindResult(query) => query.resolve.validate_arguments(),
+        Request::Get(key) => epochkv_kv::validate_key(key),
+        Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
+        Request::Copy(_) => Ok(()),
+    };
+    validity.map_err(|error| Refusal::Invalid(error.to_string()))
+}
+
 /// Refuses a request that some node of the cluster could not decode, or that a later version has replaced.
-pub(crate) fn check_request_version(
-    request: &Request,
-    context: &NodeContext,
-) -> Result<(), Refusal> {
-    let (min_version, version) = (request.get_min_version(), context.get_cluster_version());
-    if min_version > version {
-        return Err(Refusal::Invalid(format!(
-            "the request needs cluster version {min_version}, and the cluster has version {version}; upgrade every node"
-        )));
-    }
+fn check_request_version(request: &Request, context: &NodeContext) -> Result<(), Refusal> {
+    check_min_version(request.get_min_version(), context)?;
     if let Request::Write(Command { operation: Operation::Removal(step), .. }) = request
         && matches!(**step, RemovalStep::RemoveRecords(_))
     {

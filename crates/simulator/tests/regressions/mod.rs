@@ -31,3 +31,4 @@ mod transaction_origin;
 mod transaction_recovery;
 mod transaction_rules;
 mod transfers;
+mod version_rise;
