@@ -6,6 +6,6 @@ A test of import receipts gave a copied one-node cluster the original's `cluster
 Replacing the addresses in the answer was rejected: `cluster status` and `confirm-disks` need the listed ones when nodes have moved.
 
 **What remains.** A copied node with the same ID and name has the state and the configuration of a moved node, so the original's nodes may accept it. A listed node of the copy also cannot know
-that a stopped peer's address is the original's. Admin commands, `backup` included, still call the listed addresses; refusing that for an unlisted endpoint was not tried.
+that a stopped peer's address is the original's. Admin commands, `backup` included, call the listed addresses. They are [refused](review-of-redis.md) while another process runs the endpoint's ID there.
 
 **Test.** `write_for_a_copy_with_the_same_name_does_not_execute_on_the_original` fails with release 0.3.0.

@@ -25,7 +25,7 @@ The rows are those of the first table of known issues in the README at `95d4efa8
 | 22 | Fixed | `remnant_of_an_earlier_release_that_may_repeat_a_write_replaces_no_exact_state`; fails with the rule removed |
 | 23 | Fixed; as row 21 | `each_key_comes_from_the_directory_with_its_highest_version`; fails on 0.3.0 |
 | 24 | Fixed | `skipped_write_is_copied_into_a_saved_remnant`; fails on 0.3.0 |
-| 26 | Old nodes have ended; upgrade step for clients of 0.2.0; [a copy with the same name](bug-copy-with-same-name.md) is in the fault model | [Outside the model](../docs/guarantees.md#outside-the-model); nobody else has checked that argument |
+| 26 | Old nodes have ended; upgrade step for clients of 0.2.0; [a copy with the same name](bug-copy-with-same-name.md) is in the fault model | [Outside the model](../docs/guarantees.md#outside-the-model); a [review](review-of-redis.md) narrowed it by a refusal |
 | 28 | Fixed; a rollback that the import cannot see is in the fault model | `import_is_refused_after_a_rollback_of_overwritten_keys`, which fails on 0.3.0, and `running_import_repeats_a_block_that_a_rollback_has_lost` |
 | 29 | Fixed; a cut at a line end is in the fault model | `file_that_may_lack_data_is_refused`; fails on 0.3.0 |
 
