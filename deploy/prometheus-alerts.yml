@@ -79,6 +79,14 @@ groups:
           summary: "Node {{ $labels.node }} is above max_data_bytes or near its memory limit, so it accepts no new data"
           description: Delete keys, add nodes, or raise max_data_bytes.
 
+      - alert: EpochkvRestoreUnfinished
+        expr: max(epochkv_problem{kind="unfinished-restore"})
+        for: 30m
+        labels: { severity: warning, kind: unfinished-restore }
+        annotations:
+          summary: Keys and holds do not expire, because a restore has not finished
+          description: If `epochkv restore` no longer runs, restore into a new cluster.
+
       - alert: EpochkvNodeOverloaded
         expr: max by (node) (epochkv_problem{kind="overloaded"})
         for: 2m

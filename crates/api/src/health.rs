@@ -75,6 +75,8 @@ define_problem_kinds! {
         "Free space on the disk of data_directory, or enlarge it. Delete no file inside data_directory."),
     DataLimit("data-limit", Degraded,
         "Delete keys, add nodes, or give the node more memory, raise settings.max_data_bytes and restart it."),
+    UnfinishedRestore("unfinished-restore", Degraded,
+        "Wait for `epochkv restore`. If it has failed or was interrupted, restore into a new cluster."),
     NodeDown("node-down", Degraded,
         "Start the node, or replace it if its machine is gone. Stop no other node meanwhile."),
     NotJoined("not-joined", Degraded,

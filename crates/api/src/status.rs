@@ -55,6 +55,9 @@ pub struct NodeStatus {
     /// The replicas with keys that refuse new permanent request IDs until they are reopened.
     #[serde(default)]
     pub fenced_replica_count: u32,
+    /// The replicas in which nothing expires, because a restore has not finished.
+    #[serde(default)]
+    pub paused_expiry_replica_count: u32,
     /// The count of keys that refuse requests, because a transaction waits for another range.
     #[serde(default)]
     pub stalled_key_count: u64,

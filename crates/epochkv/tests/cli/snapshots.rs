@@ -213,10 +213,13 @@ async fn holds_and_deadlines_are_restored_and_expire_only_after_the_restore() {
         std::thread::sleep(Duration::from_secs(3));
         assert_eq!(target.run_line("get leg", 0).get_text(), "6");
         target.run_line("get session/short", 0);
+        let status = target.run_json("cluster status", 1);
+        assert_eq!(status["findings"][0]["kind"], "unfinished-restore", "{status}");
     });
     let admin = target.cluster.create_admin_client().unwrap();
     restore_backup(&admin, &source.get_path("backup"), Default::default(), &hook).await.unwrap();
     assert!(hook.0.is_completed());
+    target.run_line("cluster status --wait 1m", 0);
     wait_until("the overdue keys have expired", async || {
         let records = read_export(&target, "--prefix session/");
         records.keys().eq(["session/long"]) && target.run_line("get leg", 0).get_text() == "9"

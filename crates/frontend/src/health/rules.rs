@@ -44,6 +44,7 @@ pub fn list_problems(
         (ProblemKind::UnverifiedDisks, describe_unverified_disk(status)),
         (ProblemKind::DiskFull, describe_full_disk(status)),
         (ProblemKind::DataLimit, describe_data_limit(status)),
+        (ProblemKind::UnfinishedRestore, describe_paused_expiry(status)),
         (ProblemKind::Overloaded, describe_overload(history)),
         (ProblemKind::SlowNode, describe_slow_node(status)),
         (
@@ -171,6 +172,12 @@ fn describe_fenced_keys(status: &NodeStatus) -> Option<String> {
     let ranges = format_count(status.fenced_replica_count, "range");
     (status.fenced_replica_count > 0)
         .then(|| format!("has keys in {ranges} that refuse new permanent request IDs"))
+}
+
+fn describe_paused_expiry(status: &NodeStatus) -> Option<String> {
+    let ranges = format_count(status.paused_expiry_replica_count, "range");
+    (status.paused_expiry_replica_count > 0)
+        .then(|| format!("expires no key or hold in {ranges}, because a restore has not finished"))
 }
 
 fn describe_full_disk(status: &NodeStatus) -> Option<String> {

@@ -336,6 +336,7 @@ impl Node {
             stalled_replica_count: totals.stalled_count as u32,
             unverified_replica_count: totals.unverified_count as u32,
             fenced_replica_count: totals.fenced_count as u32,
+            paused_expiry_replica_count: totals.paused_expiry_count as u32,
             stalled_key_count: totals.stalled_key_count,
             oldest_stalled_key: (totals.stalled_key_count > 0)
                 .then(|| self.find_oldest_stalled_key())

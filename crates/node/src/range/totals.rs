@@ -1,6 +1,6 @@
 //! Sums over a node's replicas, which the table keeps current so that nothing has to visit them all.
 
-use epochkv_kv::MemoryUse;
+use epochkv_kv::{MemoryUse, Store};
 
 use super::Range;
 
@@ -17,6 +17,8 @@ pub(crate) struct RangeTotals {
     pub unverified_count: u64,
     /// The replicas with [`super::RangeData::has_fenced_keys`].
     pub fenced_count: u64,
+    /// The replicas for which [`Store::is_expiry_paused`] holds.
+    pub paused_expiry_count: u64,
     /// The replicas for which [`Range::may_be_obsolete`] holds.
     pub possibly_obsolete_count: u64,
     /// The keys that refuse requests, because a vote is missing.
@@ -34,6 +36,7 @@ impl RangeTotals {
     /// Returns the terms of one replica.
     pub(super) fn from_range(range: &Range) -> Self {
         let memory = range.data.durable.state.get_memory_use();
+        let store = range.data.durable.state.find_store();
 
         Self {
             replica_count: 1,
@@ -42,6 +45,7 @@ impl RangeTotals {
             stalled_count: range.is_stalled().into(),
             unverified_count: range.awaits_disk_confirmation().into(),
             fenced_count: range.data.has_fenced_keys.into(),
+            paused_expiry_count: store.is_some_and(Store::is_expiry_paused).into(),
             possibly_obsolete_count: range.may_be_obsolete().into(),
             stalled_key_count: range.data.queues.get_stalls().len() as u64,
             unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
@@ -65,6 +69,7 @@ impl RangeTotals {
             stalled_count: replace(|terms| terms.stalled_count),
             unverified_count: replace(|terms| terms.unverified_count),
             fenced_count: replace(|terms| terms.fenced_count),
+            paused_expiry_count: replace(|terms| terms.paused_expiry_count),
             possibly_obsolete_count: replace(|terms| terms.possibly_obsolete_count),
             stalled_key_count: replace(|terms| terms.stalled_key_count),
             unexecuted_count: replace(|terms| terms.unexecuted_count),
