@@ -137,7 +137,7 @@ impl Transactions {
         self.origin.handle_tick(parts);
         self.proposer.handle_tick(parts.context);
         self.proposer_queries.handle_tick(parts.context.get_time_us());
-        self.views.handle_tick(!self.drain_pause.is_active(parts.context.get_time_us()), parts);
+        self.views.handle_tick(&self.drain_pause, parts);
     }
 
     /// Runs at each flush, after its executions. It handles this node's messages to itself, and sends the others.

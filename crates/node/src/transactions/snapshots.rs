@@ -9,6 +9,8 @@ use std::ops::Range;
 const MAX_PAUSE_US: u64 = 8_000_000;
 /// The shortest time between two pauses, in which every key gets a `Settle` that drains.
 const MIN_GAP_US: u64 = 1_000_000;
+/// The drains that a pause has deferred are spread over this multiple of its duration. At once they would stall requests.
+const RESUMPTION_FACTOR: u64 = 2;
 /// The most snapshots that a pause waits for.
 const MAX_SNAPSHOT_COUNT: usize = 1024;
 
@@ -22,8 +24,13 @@ pub(crate) struct DrainPause {
 }
 
 impl DrainPause {
-    pub fn is_active(&self, now_us: u64) -> bool {
-        self.interval_us.as_ref().is_some_and(|interval| interval.contains(&now_us))
+    /// Returns whether a drain that has been due since `due_us` may be proposed. Only the latest pause defers one, so
+    /// repeated pauses starve no key.
+    pub fn allows_drain(&self, due_us: u64, now_us: u64) -> bool {
+        self.interval_us.as_ref().is_none_or(|pause| match pause.contains(&due_us) {
+            true => now_us >= pause.end + RESUMPTION_FACTOR * (due_us - pause.start),
+            false => !pause.contains(&now_us),
+        })
     }
 
     /// Joins the latest pause, or else schedules one. Returns the time until it starts.
@@ -63,9 +70,20 @@ mod tests {
         let mut pause = DrainPause::default();
         assert_eq!([1, 2].map(|snapshot_id| pause.request_pause(snapshot_id, 10)), [0, 0]);
         pause.release_pause(1, 20);
-        assert!(pause.is_active(20));
+        assert!(!pause.allows_drain(20, 20));
         pause.release_pause(2, 30);
-        assert!(!pause.is_active(30));
+        assert!(pause.allows_drain(30, 30));
+    }
+
+    #[test]
+    fn deferred_drains_resume_in_their_order_and_later_ones_at_once() {
+        let mut pause = DrainPause::default();
+        pause.request_pause(1, 100);
+        pause.release_pause(1, 200);
+        let find_drain_time =
+            |due_us| (due_us..).find(|&now_us| pause.allows_drain(due_us, now_us)).unwrap();
+        let step_us = 50 * RESUMPTION_FACTOR;
+        assert_eq!([100, 150, 210].map(find_drain_time), [200, 200 + step_us, 210]);
     }
 
     #[test]
@@ -73,7 +91,7 @@ mod tests {
         let mut pause = DrainPause::default();
         let inactive_times_s = (0..20).filter(|&time_s| {
             pause.request_pause(time_s, time_s * 1_000_000);
-            !pause.is_active(time_s * 1_000_000)
+            pause.allows_drain(time_s * 1_000_000, time_s * 1_000_000)
         });
         assert_eq!(Vec::from_iter(inactive_times_s), [8, 17]);
     }

@@ -1,12 +1,12 @@
 //! The settlement of a booking whose two keys are in ranges with different members.
 
-use epochkv_consensus::{KeyInterval, NodeId, PinnedProtocol};
+use epochkv_consensus::{KeyInterval, NodeId, PinnedProtocol, RangeId};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{
     Batch, BatchStep, Command, Condition, Operation, Scan, Transaction, TransactionOperation,
     TransactionStatus, WriteStatus,
 };
-use epochkv_node::{NodeStatus, Refusal, Request, Response};
+use epochkv_node::{CopyRequest, NodeStatus, Refusal, Request, Response};
 use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
 
 use super::scripts::*;
@@ -26,17 +26,24 @@ pub struct Cluster {
     protocol: PinnedProtocol,
     pub leg_nodes: Vec<u32>,
     pub record_nodes: Vec<u32>,
+    record_range: RangeId,
 }
 
 impl Cluster {
     pub fn new(protocol: PinnedProtocol) -> Self {
-        let mut cluster = Self { protocol, leg_nodes: Vec::new(), record_nodes: Vec::new() };
+        let mut cluster = Self {
+            protocol,
+            leg_nodes: Vec::new(),
+            record_nodes: Vec::new(),
+            record_range: RangeId(0),
+        };
         let scenario =
             cluster.create_scenario(&[create_script(BOOKING_MS, Action::RecordAllEpochs)]);
         let epochs = run_scenario(scenario, false).recorded_epochs;
         let list_nodes =
             |index: usize| epochs[index].members.iter().map(|member| member.node.0).collect();
         (cluster.leg_nodes, cluster.record_nodes) = (list_nodes(0), list_nodes(epochs.len() - 1));
+        cluster.record_range = epochs[epochs.len() - 1].range;
         assert!(
             cluster.leg_nodes.iter().all(|node| !cluster.record_nodes.contains(node)),
             "{epochs:?}"
@@ -282,6 +289,25 @@ fn queues_survive_switches_splits_and_restarts() {
             cluster.check_retry(BOOKING_MS + 4_000),
         ]);
     }
+}
+
+/// The pause ends 4 s after the booking. If all deferred drains followed at once, they would stall requests.
+#[test]
+fn drain_from_the_middle_of_a_pause_resumes_after_a_delay() {
+    fn has_queues<const COUNT: usize>(response: &Response) -> bool {
+        matches!(response, Response::Copy(copy) if copy.store.iter_queued_keys().count() == COUNT)
+    }
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let node = cluster.record_nodes[0];
+    let copy = Request::Copy(CopyRequest { range: cluster.record_range, is_point: false });
+    let pauses = (1..=6)
+        .flat_map(|node| create_script(BOOKING_MS - 4_000, Action::PauseDraining(NodeId(node))));
+    cluster.run_script(&[
+        pauses.collect(),
+        check_response(BOOKING_MS, node, create_booking(), is_applied),
+        check_response(BOOKING_MS + 8_000, node, copy.clone(), has_queues::<1>),
+        check_response(BOOKING_MS + 17_000, node, copy, has_queues::<0>),
+    ]);
 }
 
 /// A write that a full node refuses would be final, so it waits for a queued attempt with its request ID.

@@ -36,6 +36,7 @@ use self::receivers::{Receivers, Senders, list_senders};
 use self::waiters::{Waiter, WaitingScan};
 use super::NodeParts;
 use super::inquiry_budget::InquiryBudget;
+use super::snapshots::DrainPause;
 use crate::context::NodeContext;
 use crate::format::TransactionMessage;
 use crate::state_events::{UnsettledKey, ViewEvent, ViewInput};
@@ -280,14 +281,14 @@ impl Views {
         }
     }
 
-    /// Runs at each tick, ahead of the polls. Unless it `drains`, the `Settle` commands leave the queues as they are.
-    pub fn handle_tick(&mut self, drains: bool, parts: &mut NodeParts) {
+    /// Runs at each tick, ahead of the polls. During `pause`, the `Settle` commands leave the queues as they are.
+    pub fn handle_tick(&mut self, pause: &DrainPause, parts: &mut NodeParts) {
         self.advance(parts);
         self.receivers.handle_tick(parts.context.get_time_us());
         for id in Vec::from_iter(self.ranges.keys().copied()) {
             self.check_range(id, parts);
         }
-        self.visit_views(drains, parts);
+        self.visit_views(pause, parts);
         self.ask_for_votes(parts);
         self.propose_fences(parts);
         self.attempts.remove_unused(parts.context.get_time_us());

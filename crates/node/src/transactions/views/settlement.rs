@@ -10,6 +10,7 @@ use super::key_view::QueuedPart;
 use super::{ViewId, Views};
 use crate::range::KeyStall;
 use crate::transactions::NodeParts;
+use crate::transactions::snapshots::DrainPause;
 
 /// The times of visits are multiples of this. They take place at the next tick.
 const VISIT_RESOLUTION_US: u64 = 50_000;
@@ -54,6 +55,8 @@ pub(super) struct Schedule {
     new_entry_count: usize,
     /// When this replica has last proposed a drain, or 0.
     drain_proposed_at_us: u64,
+    /// When a pause has first kept a `Settle` of the key from draining, until one drains.
+    deferred_since_us: Option<u64>,
     /// The first undecided part at the last visit, and since when it is that.
     first_undecided: Option<(Attempt, u64)>,
     pub is_stalled: bool,
@@ -126,7 +129,7 @@ impl Views {
         });
     }
 
-    pub(super) fn visit_views(&mut self, drains: bool, parts: &mut NodeParts) {
+    pub(super) fn visit_views(&mut self, pause: &DrainPause, parts: &mut NodeParts) {
         let later_visits = self.visits.split_off(&(parts.context.get_time_us() + 1));
         for (at_us, ids) in std::mem::replace(&mut self.visits, later_visits) {
             for id in ids {
@@ -135,13 +138,13 @@ impl Views {
                     .and_then(|schedule| schedule.visit_at_us.take_if(|us| *us == at_us))
                     .is_some()
                 {
-                    self.visit_view(id, drains, parts);
+                    self.visit_view(id, pause, parts);
                 }
             }
         }
     }
 
-    fn visit_view(&mut self, id: ViewId, drains: bool, parts: &mut NodeParts) {
+    fn visit_view(&mut self, id: ViewId, pause: &DrainPause, parts: &mut NodeParts) {
         let (undecided, now_us) = (self.views[id].list_undecided(), parts.context.get_time_us());
         self.detect_stall(id, undecided.first().copied(), parts);
         if !undecided.is_empty() {
@@ -153,7 +156,7 @@ impl Views {
         let Some(settle_at_us) = self.views[id].schedule.settle_at_us else { return };
         if now_us >= settle_at_us {
             self.views[id].schedule.settle_at_us = None;
-            self.propose_settle(id, drains, parts);
+            self.propose_settle(id, pause, parts);
         }
         self.schedule_settle(id, now_us + SETTLE_INTERVAL_US);
     }
@@ -201,11 +204,15 @@ impl Views {
     }
 
     /// Proposes what is due on the key of the view `id`, unless its replica is in a switch.
-    fn propose_settle(&mut self, id: ViewId, drains: bool, parts: &mut NodeParts) {
+    fn propose_settle(&mut self, id: ViewId, pause: &DrainPause, parts: &mut NodeParts) {
         let (range, now_us) = (self.views[id].range, parts.context.get_time_us());
         if !is_serving(range, parts) {
             return;
         }
+        let deferred_since_us = &mut self.views[id].schedule.deferred_since_us;
+        let due_us = deferred_since_us.unwrap_or(now_us);
+        let drains = pause.allows_drain(due_us, now_us);
+        *deferred_since_us = (!drains).then_some(due_us);
         let mut settle = Settle { drains, ..Settle::default() };
         self.collect_forgotten(id, &mut settle, parts);
         self.collect_outcomes(id, &mut settle, now_us);
