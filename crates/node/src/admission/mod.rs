@@ -42,9 +42,6 @@ const RETAINED_ENTRIES_PER_BACKLOG: usize = 8;
 /// One slow request keeps the slots of all later ones until its timeout.
 const SLOTS_PER_PENDING_REQUEST: usize = 8;
 
-/// What one key of a transaction counts for in the window. It costs the cluster the CPU time of about this many single-key requests.
-pub(crate) const PART_WEIGHT: usize = 4;
-
 /// What a node takes from the queue in front of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Intake {
@@ -101,18 +98,9 @@ pub(crate) struct PendingLoad {
     pub count: usize,
     /// Those that a replica works on. The others wait for a route.
     pub in_flight_count: usize,
-    /// The keys of the transactions on several keys among those.
-    pub part_count: usize,
     pub bytes: usize,
     /// The count of request numbers from the oldest unanswered one on.
     pub slot_count: usize,
-}
-
-impl PendingLoad {
-    /// Returns the work in flight, in single-key requests.
-    fn get_weight(self) -> usize {
-        self.in_flight_count + PART_WEIGHT * self.part_count
-    }
 }
 
 /// Decides on load from what it is told, and does nothing itself.
@@ -130,7 +118,7 @@ impl Admission {
         let duration_us = cycle.processing_us.saturating_sub(cycle.sync_wait_us);
         self.cycle_size.record_cycle(cycle.taken_count, duration_us);
         self.own_delay.record_cycle(duration_us, cycle.ended_at_us);
-        self.window.record_in_flight(load.get_weight());
+        self.window.record_in_flight(load.in_flight_count);
         let is_slow = self.is_limiting() && self.peers.is_slow_delay(self.get_own_delay_ms());
         self.queue_limit.record_cycle(cycle.taken_count, cycle.queue_length, is_slow, now_us);
     }
@@ -148,7 +136,7 @@ impl Admission {
         now_us: u64,
     ) {
         self.peers.record_delays(peer_delays_ms, now_us);
-        self.window.record_in_flight(load.get_weight());
+        self.window.record_in_flight(load.in_flight_count);
         self.window.adapt_limit(self.get_limiting_delay_ms());
     }
 
@@ -165,17 +153,11 @@ impl Admission {
         self.window.get_limit().is_some()
     }
 
-    /// Returns the limit on the work in flight, in single-key requests, while there is one.
-    pub fn get_window_limit(&self) -> Option<usize> {
-        self.window.get_limit()
-    }
-
-    /// Returns how many further requests the window permits, if they weigh as much as those in flight.
+    /// Returns how many further requests the window permits.
     fn get_room(&self, load: PendingLoad) -> usize {
-        let mean_weight = load.get_weight().checked_div(load.in_flight_count).unwrap_or(1);
-        self.window.get_limit().map_or(usize::MAX, |limit| {
-            limit.saturating_sub(load.get_weight()).div_ceil(mean_weight)
-        })
+        self.window
+            .get_limit()
+            .map_or(usize::MAX, |limit| limit.saturating_sub(load.in_flight_count))
     }
 
     pub fn get_intake(&self, load: PendingLoad, large_write_bytes: usize, now_us: u64) -> Intake {
@@ -250,31 +232,5 @@ impl Admission {
     /// Returns whether requests should go to another replica than the one on `node`.
     pub fn is_slow_peer(&self, node: NodeId) -> bool {
         self.peers.is_slow_peer(node)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns the room beside `load` on a node whose peer has just become overloaded.
-    fn get_room_under_overload(load: PendingLoad) -> usize {
-        let mut admission = Admission::default();
-        admission.record_dependency(NodeId(2));
-        admission.handle_tick(vec![(NodeId(2), 150)], PendingLoad::default(), 0);
-        admission.get_room(load)
-    }
-
-    #[test]
-    fn window_counts_the_keys_of_transactions() {
-        let create_load = |in_flight_count, part_count| PendingLoad {
-            in_flight_count,
-            part_count,
-            ..PendingLoad::default()
-        };
-        assert_eq!(get_room_under_overload(create_load(200, 0)), 1_848);
-        // Each of these has three keys, and weighs 13.
-        assert_eq!(get_room_under_overload(create_load(100, 300)), 58);
-        assert_eq!(get_room_under_overload(create_load(200, 600)), 0);
     }
 }

@@ -16,7 +16,6 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::TIMER_TOKEN_FLAG;
-use crate::admission::PART_WEIGHT;
 use crate::context::NodeContext;
 use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
@@ -38,10 +37,8 @@ const TURN_DURATION_MS: u64 = 5_000;
 
 #[derive(Debug, Default)]
 pub(super) struct ExpiryTimer {
-    /// The keys of the unanswered requests, by token, each with its weight in the window of admission.
-    running: FxHashMap<u64, (ExpiringKey, usize)>,
-    /// The sum of those weights.
-    running_weight: usize,
+    /// The keys of the unanswered requests, by token.
+    running: FxHashMap<u64, ExpiringKey>,
     /// The keys of the answered requests, each with the monotonic time from which it may expire again.
     answered: VecDeque<(u64, ExpiringKey)>,
     /// The keys in `running` and `answered`.
@@ -116,12 +113,6 @@ impl ExpiryTimer {
         let max_running_count = context.get_settings().max_pending_requests.div_ceil(4);
         let max_key_count =
             max_running_count.saturating_sub(self.running.len()).min(MAX_RUN_REQUEST_COUNT);
-        // For the same reason they leave half of an overloaded node's window.
-        let max_key_count = parts.requests.get_window_limit().map_or(max_key_count, |limit| {
-            let room = (limit / 2).saturating_sub(self.running_weight);
-            let mean_weight = self.running_weight.checked_div(self.running.len()).unwrap_or(1);
-            room.div_ceil(mean_weight).min(max_key_count)
-        });
         let started = &mut self.started;
         let mut run =
             Run { passed_ms, views, started, max_key_count, entry_count: 0, keys: Vec::new() };
@@ -191,12 +182,7 @@ impl ExpiryTimer {
                 operation: LifetimeOperation::Expire { passed_ms }.into(),
             }),
         };
-        let weight = match &request {
-            Request::Transaction(transaction) => 1 + PART_WEIGHT * transaction.list_keys().len(),
-            _ => 1,
-        };
-        self.running_weight += weight;
-        self.running.insert(token, (entry, weight));
+        self.running.insert(token, entry);
         parts.requests.start_request(
             request,
             Caller::Component { token },
@@ -206,9 +192,7 @@ impl ExpiryTimer {
     }
 
     pub fn handle_response(&mut self, answer: InternalResponse, context: &mut NodeContext) {
-        let (key, weight) =
-            self.running.remove(&answer.token).expect("each request has one answer");
-        self.running_weight -= weight;
+        let key = self.running.remove(&answer.token).expect("each request has one answer");
         context.count_event(match answer.response {
             Response::Write(result) if result.status == WriteStatus::Applied => "key_expired",
             Response::Transaction(result) if result.status == TransactionStatus::Applied => {

@@ -119,8 +119,6 @@ pub(crate) struct RequestRouter {
     query_response: Option<Response>,
     /// The requests in [`Location::Origin`] that the origin has not taken yet.
     new_transactions: Vec<u64>,
-    /// The keys of the origin's transactions.
-    part_count: usize,
     lookup_responses: Vec<InternalResponse>,
     component_responses: Vec<InternalResponse>,
 }
@@ -139,7 +137,6 @@ impl RequestRouter {
         PendingLoad {
             count: self.pending.get_count(),
             in_flight_count: self.pending.get_count().saturating_sub(self.queued.len()),
-            part_count: self.part_count,
             bytes: self.pending.get_bytes(),
             slot_count: self.pending.get_slot_count(),
         }

@@ -111,16 +111,6 @@ impl RequestRouter {
         }
     }
 
-    /// Sets the count of the keys of the origin's transactions, which count in the window of admission.
-    pub fn set_part_count(&mut self, count: usize) {
-        self.part_count = count;
-    }
-
-    /// See [`Admission::get_window_limit`].
-    pub fn get_window_limit(&self) -> Option<usize> {
-        self.admission.get_window_limit()
-    }
-
     pub fn record_dependency(&mut self, node: NodeId) {
         self.admission.record_dependency(node);
     }

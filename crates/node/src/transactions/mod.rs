@@ -152,7 +152,6 @@ impl Transactions {
             self.proposer_queries.answer_queries(parts);
             self.origin.advance(parts);
         }
-        parts.requests.set_part_count(self.origin.get_part_count());
         transport::send_batches(parts.context);
     }
 

@@ -109,8 +109,6 @@ pub(super) struct Origin {
     sold_out_keys: SoldOutKeys,
     /// The sum of [`PendingTransaction::result_bytes`].
     result_bytes: usize,
-    /// The count of the keys of all `transactions`.
-    part_count: usize,
     /// The moving average of the time from a stamp to the answer.
     mean_latency_us: u64,
     /// The index of this node's region, with the count of nodes from which it was computed.
@@ -118,10 +116,6 @@ pub(super) struct Origin {
 }
 
 impl Origin {
-    pub fn get_part_count(&self) -> usize {
-        self.part_count
-    }
-
     pub fn get_count(&self) -> usize {
         self.transactions.len()
     }
@@ -170,7 +164,6 @@ impl Origin {
             result_bytes: 0,
             release: Release::Immediately,
         };
-        self.part_count += pending.keys.len();
         self.transactions.insert(get_counter(request_number), pending);
         self.ready.push(request_number);
     }
@@ -304,7 +297,6 @@ impl Origin {
     fn remove_transaction(&mut self, counter: u32) -> PendingTransaction {
         let pending = self.transactions.remove(&counter).expect("the transaction is pending");
         self.result_bytes -= pending.result_bytes;
-        self.part_count -= pending.keys.len();
         pending
     }
 
