@@ -37,7 +37,7 @@ pub use lifetime::{
 pub use packed_map::prefetch_value;
 pub use payload::{
     encode_batch, encode_command, encode_part, encode_settle, find_encoded_expiry_s,
-    get_encoded_key,
+    get_encoded_key, visit_encoded_durations,
 };
 pub use queue::{
     AttemptKnowledge, AttemptOutcomes, AttemptStatus, BorrowedKeys, DrainedEntries,

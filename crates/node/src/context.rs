@@ -14,6 +14,7 @@ use crate::clock::stamp_history::{HistoryGap, StampHistory, add_abandoned_times}
 use crate::clock::wall_clock::AbandonedTimes;
 use crate::clock::wall_clock::WallClock;
 use crate::events::{Events, RoutePosition};
+use crate::expiry::Durations;
 use crate::flat_intervals::FlatIntervals;
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition, RelayPath, TransactionMessage};
 use crate::log_buffer::LogBuffer;
@@ -50,6 +51,7 @@ pub(crate) struct NodeContext {
     pub events: Events,
     pub backoff: Backoff,
     pub transaction_buffers: TransactionBuffers,
+    pub durations: Durations,
     config: NodeConfig,
     boot: BootId,
     booted_at_us: u64,
@@ -281,6 +283,7 @@ impl NodeContext {
             config,
             boot,
             booted_at_us: now.monotonic_us,
+            durations: Durations::default(),
             now,
             wall_clock: WallClock::default(),
             metadata,

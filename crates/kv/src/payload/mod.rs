@@ -14,8 +14,8 @@ use crate::codec::{Reader, Scratch, Writer, select_flag};
 use crate::records::RequestRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
-    Command, Condition, IdFingerprint, LifetimeOperation, MAX_KEY_SIZE, Operation, ReadResult,
-    RemovalStep, RestoredRecord, Settle, WriteStatus,
+    Command, Condition, Deadline, Expiry, IdFingerprint, LifetimeOperation, MAX_KEY_SIZE,
+    Operation, ReadResult, RemovalStep, RestoredRecord, Settle, WriteStatus,
 };
 pub(crate) use steps::BatchView;
 pub use steps::encode_batch;
@@ -197,6 +197,34 @@ pub fn find_encoded_expiry_s(payload: &[u8]) -> Option<u32> {
         payload => payload.list_recorded_ids().iter().map(|(id, _)| id.expiry_s).min()?,
     };
     (expiry_s != NO_EXPIRY).then_some(expiry_s)
+}
+
+/// Calls `visit` for each deadline in `payload` that was given as a duration, with the ID of the hold that it extends.
+#[inline]
+pub fn visit_encoded_durations(payload: &[u8], mut visit: impl FnMut(Deadline, Option<&[u8]>)) {
+    let mut reader = Reader(payload);
+    let tag = (reader.read_sized())
+        .and_then(|_| EncodedId::read(&mut reader))
+        .and_then(|_| reader.read_byte());
+    let may_have_duration =
+        tag.is_some_and(|tag| matches!(tag & KIND_MASK, LIFETIME | PART | BATCH));
+    let Some(view) = may_have_duration.then(|| PayloadView::decode(payload)).flatten() else {
+        return;
+    };
+    for change in view.list_changes() {
+        let Change::Lifetime(operation) = change else { continue };
+        match &**operation {
+            LifetimeOperation::ExtendHold { hold_id, expiry: Expiry::Relative(deadline) } => {
+                visit(*deadline, Some(hold_id))
+            }
+            LifetimeOperation::Put { expiry: Expiry::Relative(deadline), .. }
+            | LifetimeOperation::SetExpiry { expiry: Expiry::Relative(deadline), .. }
+            | LifetimeOperation::CreateHold { expiry: Expiry::Relative(deadline), .. } => {
+                visit(*deadline, None)
+            }
+            _ => {}
+        }
+    }
 }
 
 /// A decoded payload, which borrows from its bytes.

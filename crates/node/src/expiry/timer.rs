@@ -16,6 +16,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::TIMER_TOKEN_FLAG;
+use super::deadlines::find_current_time;
 use crate::context::NodeContext;
 use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
@@ -57,6 +58,7 @@ pub(super) struct ExpiryTimer {
 /// What one run may still do, and what it has selected.
 struct Run<'a> {
     views: &'a Views,
+    context: &'a NodeContext,
     started: &'a mut FxHashSet<ExpiringKey>,
     passed_ms: u64,
     max_key_count: usize,
@@ -70,6 +72,9 @@ impl ExpiryTimer {
     }
 
     pub fn start_due_expiries(&mut self, views: &Views, parts: &mut NodeParts) {
+        if let Some(now) = find_current_time(parts.context) {
+            parts.context.durations.remove_finished_measurements(now);
+        }
         let (now_us, clock) = (parts.context.get_time_us(), parts.context.get_wall_clock());
         while let Some((_, key)) = self.answered.pop_front_if(|(until_us, _)| *until_us <= now_us) {
             self.started.remove(&key);
@@ -114,8 +119,15 @@ impl ExpiryTimer {
         let max_key_count =
             max_running_count.saturating_sub(self.running.len()).min(MAX_RUN_REQUEST_COUNT);
         let started = &mut self.started;
-        let mut run =
-            Run { passed_ms, views, started, max_key_count, entry_count: 0, keys: Vec::new() };
+        let mut run = Run {
+            passed_ms,
+            views,
+            context,
+            started,
+            max_key_count,
+            entry_count: 0,
+            keys: Vec::new(),
+        };
         let cursor = self.sweep_cursor.take();
         let is_sweep = cursor.is_some() || context.get_time_us() >= self.next_sweep_us;
         if is_sweep {
@@ -224,7 +236,12 @@ impl Run<'_> {
             .lifetime
             .find_deadline()
             .is_some_and(|deadline| deadline.unix_ms == entry.deadline_ms);
-        if is_current {
+        let is_duration_running = |now| {
+            let hold = Hold::from_state(&state);
+            let hold_id = hold.as_ref().map(|(hold, _)| &hold.hold_id[..]);
+            self.context.durations.is_running(&entry.key, hold_id, entry.deadline_ms, now)
+        };
+        if is_current && !find_current_time(self.context).is_some_and(is_duration_running) {
             self.started.insert(entry.clone());
             self.keys.push((entry, state));
         }

@@ -8,6 +8,7 @@ use epochkv_consensus::{
 use super::RangeData;
 use crate::context::NodeContext;
 use crate::events::{Execution, Work};
+use crate::expiry::measure_durations;
 use crate::format::{LogRecord, PeerMessage, StreamItem};
 use crate::network::AwaitedSync;
 use crate::state_machine::{HORIZON_REQUEST_NUMBER, SETTLE_REQUEST_NUMBER, find_command};
@@ -107,6 +108,12 @@ impl Effects for RangeHost<'_> {
             && matches!(status, Status::Agreed | Status::Disagreed)
         {
             self.observe_vote(instance);
+        }
+        if let Record::Append(_, Entry { instance, .. }) = record
+            && self.data.id != RangeId::CONFIGURATION
+            && let Some(command) = find_command(instance)
+        {
+            measure_durations(command, self.context);
         }
         let (range, epoch_number) = (self.data.id, self.data.epoch_number);
         let due_us = self.context.get_time_us() + self.data.slack.get_record_slack_us(record);

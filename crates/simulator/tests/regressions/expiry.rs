@@ -382,19 +382,48 @@ fn stopped_monotonic_clock_shortens_no_deadline() {
     }
 }
 
-/// An expected failure: until node 5 has new readings, nothing shows it the stop, and it computes the deadline from its old time.
+/// The end of the pause in [`pause_machine`].
+const RESUME_MS: u64 = 30_000;
+
+/// Stops both clocks of node 5. Until it has new readings, it computes deadlines from its old time.
+fn pause_machine(stop_ms: u64) -> Script {
+    let start_ms = RESUME_MS - stop_ms;
+    let offset = Action::SetWallOffset(NodeId(5), -(stop_ms as i64));
+    [inject_fault(start_ms, &[5], NodeFault::Freeze, stop_ms), create_script(start_ms + 1, offset)]
+        .concat()
+}
+
 #[test]
-#[should_panic(expected = "WrongResult")]
 fn stop_of_both_clocks_shortens_no_deadline() {
-    const STOP_MS: u64 = 20_000;
-    let put_ms = CREATION_MS + STOP_MS + 1;
-    let script = [
-        inject_fault(CREATION_MS, &[5], NodeFault::Freeze, STOP_MS),
-        create_script(CREATION_MS + 1, Action::SetWallOffset(NodeId(5), -(STOP_MS as i64))),
-        send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
-        poll_key("lock", put_ms + 500..put_ms + 18_000),
+    for protocol in PROTOCOLS {
+        for (stop_ms, delay_ms) in [(2_500, 1), (8_000, 200), (20_000, 1), (20_000, 200)] {
+            let put_ms = RESUME_MS + delay_ms;
+            let script = [
+                pause_machine(stop_ms),
+                send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
+                poll_key("lock", put_ms + 3_000..put_ms + 18_000),
+            ];
+            let report = run_script(protocol.clone(), &script);
+            assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+        }
+    }
+}
+
+#[test]
+fn stop_of_both_clocks_shortens_no_hold_and_no_extension() {
+    let extension = HoldAction::Extend { hold_id: get_first_hold_id(), ttl_ms: 10_000 };
+    // The extension's computed deadline precedes the stored one.
+    let extended_hold = [
+        create_hold(CREATION_MS, 0, RESUME_MS - CREATION_MS + 4_000),
+        send_hold_request(RESUME_MS + 1, 0, "extend", extension),
     ];
-    assert_change_time(&run_script(LEADER, &script), None, put_ms + 10_000..put_ms + 17_000);
+    for requests in [create_hold(RESUME_MS + 1, 0, 10_000), extended_hold.concat()] {
+        for protocol in PROTOCOLS {
+            let reads = poll_key("leg/1", RESUME_MS + 3_000..RESUME_MS + 18_000);
+            let report = run_script(protocol, &[pause_machine(20_000), requests.clone(), reads]);
+            assert_change_time(&report, Some(CAPACITY), RESUME_MS + 10_000..RESUME_MS + 12_000);
+        }
+    }
 }
 
 #[test]
