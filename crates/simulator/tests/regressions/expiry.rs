@@ -269,6 +269,18 @@ fn late_replica_keeps_the_deadline() {
     );
 }
 
+/// Node 2 appends the holds 3 s after their creation, and is responsible for the expiry of some.
+#[test]
+fn replica_that_catches_up_after_a_pause_extends_no_hold() {
+    for protocol in PROTOCOLS {
+        let holds = (0..16).flat_map(|index| create_hold(CREATION_MS, index, 10_000));
+        let pause = inject_fault(CREATION_MS - 1, &[2], NodeFault::Pause, 3_000);
+        let report =
+            run_script(protocol, &[pause, holds.collect(), poll_key("leg/1", 9_000..22_000)]);
+        assert_change_time(&report, Some(CAPACITY), 15_000..16_500);
+    }
+}
+
 #[test]
 fn paused_replica_does_not_expire_a_persisted_key() {
     for paused_node in 1..=4 {
