@@ -27,6 +27,7 @@ A seed takes about 0.3 CPU s. The profile is flat. One lookup per epoch in the c
 | An answer lacked the results of one key | The lookup of a refused part preceded a concurrent retry, whose record another key reported. | One more attempt. The cause follows from the trace and the code; the seed had changed by then, so only a unit test shows the fix. |
 | A part had two votes | The origin announced a void vote that was not certain. | By the origin's author |
 | No transaction passed a small backlog | Every attempt lost one part. | By the origin's author |
+| A node that had missed the rise to version 5 refused the retry of an applied transaction as `Invalid` | It trusted its own version. | By another engineer, who confirms the version first |
 | A key never settled | Each epoch restarted a delay of 1 s, and epochs lasted 1 s. | By the views' author |
 | A hold of 2 s lasted 100 s | After a restart, one fast clock was the upper bound of a bare majority. | By the timer's author |
 | Expiries were late during a snapshot, and early after a freeze | The timer did not see queued deadlines, and trusted old readings. | By the timer's author |
@@ -45,7 +46,6 @@ Errors of the test itself:
 Open:
 
 - In that seed most admitted parts were void, because another part of their attempt was refused. Overload wastes more than it does for plain writes.
-- A node that has not yet learned of cluster version 5 refuses the retry of an applied transaction as `Invalid`. Another engineer saw that in one seed.
 
 ## The design's mutants
 
