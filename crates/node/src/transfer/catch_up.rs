@@ -30,6 +30,8 @@ pub(super) struct CatchUp {
     /// A node that holds `epoch`. After a move it may be the only one, and no member.
     known_holder: Option<NodeId>,
     learner_until_us: u64,
+    /// The size of the range up to which a full member follows it.
+    pub max_range_bytes: Option<u64>,
     /// When the catch-up began, last received an item, or was last found stalled.
     pub progressed_at_us: u64,
     next_attempt_us: u64,
@@ -48,6 +50,7 @@ impl CatchUp {
             epoch: epoch.clone(),
             known_holder: None,
             learner_until_us: 0,
+            max_range_bytes: None,
             progressed_at_us: now_us,
             next_attempt_us: if may_close_itself { now_us + CLOSING_WAIT_US } else { 0 },
             attempt_count: 0,
@@ -78,7 +81,7 @@ impl CatchUp {
 
     /// Withdraws [`Self::renew_learner`].
     pub fn end_learner(&mut self) {
-        self.learner_until_us = 0;
+        (self.learner_until_us, self.max_range_bytes) = (0, None);
     }
 
     /// Returns whether the node still requires the epoch, and a copy could still replace what it has.

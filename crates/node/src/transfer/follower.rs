@@ -144,14 +144,20 @@ impl CatchUps {
         ranges: &RangeTable,
         context: &NodeContext,
     ) {
-        let frees_space = ranges.find(epoch.range).is_some_and(|range| {
+        let max_range_bytes = ranges.find(epoch.range).and_then(|range| {
             let own_bytes = range.data.durable.state.get_memory_use().stored_bytes;
-            let margin_bytes =
-                own_bytes.div_ceil(16) * u64::from(context.lacks_disk_space(epoch.range));
-            range_bytes.saturating_add(margin_bytes) <= own_bytes
+            if context.lacks_disk_space(epoch.range) {
+                return Some(own_bytes - own_bytes.div_ceil(16));
+            }
+            // A follower that keeps up has the size of the range, also while that grows. So the first limit stays.
+            let first_limit_bytes =
+                self.by_range.get(&epoch.range).and_then(|catch_up| catch_up.max_range_bytes);
+            first_limit_bytes.or(own_bytes.checked_sub(1))
         });
-        if frees_space {
+        if max_range_bytes.is_some_and(|max_bytes| range_bytes <= max_bytes) {
             self.start_as_learner(epoch, coordinator, context.get_time_us());
+            self.get_or_insert(epoch, false, context.get_time_us()).max_range_bytes =
+                max_range_bytes;
         } else if let Some(catch_up) = self.by_range.get_mut(&epoch.range) {
             catch_up.end_learner();
         }

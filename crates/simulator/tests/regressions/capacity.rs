@@ -179,6 +179,22 @@ fn node_that_returns_far_behind_stops_at_its_limit_and_catches_up_after_deletes(
     assert_eq!(list_voter_counts(&run_passing_scenario(scenario).recorded_epochs), [5]);
 }
 
+/// The ranges grow slowly from 0.4 MB to 4.4 MB. No node can take the replicas of node 1, whose limit is 0.3 MB.
+#[test]
+fn full_member_that_was_left_out_stores_no_further_growth() {
+    let grow_values =
+        |round: usize| check_puts(12_000 + 2_500 * round as u64, 30_000 + 10_000 * round);
+    let script = [
+        set_data_limit(3_000, 1, 300_000, 100),
+        check_puts(6_000, 20_000),
+        (0..20).flat_map(grow_values).collect(),
+        create_script(63_000, Action::CheckStatus(NodeId(1), |status| status.data_bytes < 600_000)),
+        check_deletes(64_000),
+    ];
+    let report = run_passing_scenario(create_scenario(5, 85_000, &script));
+    assert_eq!(list_voter_counts(&report.recorded_epochs), [5]);
+}
+
 /// Node 1 stores 1 MB in 10 ranges, and then has a limit of 0.7 MB.
 #[test]
 fn node_above_its_limit_gives_up_only_its_excess() {
