@@ -183,10 +183,10 @@ fn node_that_returns_far_behind_stops_at_its_limit_and_catches_up_after_deletes(
 #[test]
 fn full_member_that_was_left_out_stores_no_further_growth() {
     let grow_values =
-        |round: usize| check_puts(12_000 + 2_500 * round as u64, 30_000 + 10_000 * round);
+        |round: usize| check_puts(13_000 + 2_500 * round as u64, 30_000 + 10_000 * round);
     let script = [
-        set_data_limit(3_000, 1, 300_000, 100),
         check_puts(6_000, 20_000),
+        set_data_limit(8_000, 1, 300_000, 100),
         (0..20).flat_map(grow_values).collect(),
         create_script(63_000, Action::CheckStatus(NodeId(1), |status| status.data_bytes < 600_000)),
         check_deletes(64_000),
