@@ -95,21 +95,37 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 ## Since 0.3.0
 
 - [A write for a copy with the original's name executed on the original](bug-copy-with-same-name.md)
+- [SIGTERM failed the calls of generated gRPC clients](bug-grpc-graceful-stop.md)
+- [CI as one dependency graph](ci-graph.md)
+- [A reboot after a clean stop](clean-stops.md)
 - [Proposing at an exact timestamp](exact-timestamps.md)
+- [Expiry and holds](expiry-and-holds.md)
 - [Receipts for resumed imports](import-receipts.md)
+- [Incremental checkpoints](incremental-checkpoints.md)
 - [Key batches, and one execution interface](key-batches.md)
+- [One size for the store's pages](page-size.md)
 - [Quorums after reboots](quorums-after-reboots.md)
 - [Redis libraries resent pipelines](redis-resends.md)
+- [Transactions and expiry in the Redis frontend](redis-transactions.md)
 - [What the end of a request ID's lifetime promises](request-id-promise.md)
 - [Refusals where the files cannot decide](restore-refuses-what-it-cannot-know.md)
+- [Review of transactions, holds and expiry](review-of-bookings.md)
 - [Review of import receipts and of a request ID's lifetime](review-of-import-and-id-lifetime.md)
+- [Review of mixed versions (incomplete)](review-of-mixed-versions.md)
 - [Review of the quorum rule](review-of-quorums.md)
+- [Review of the Redis frontend, and of five rows' arguments](review-of-redis.md)
 - [Review of the salvage merge and the restore refusals](review-of-salvage-and-restore.md)
+- [Review of snapshots, restore and salvage](review-of-snapshots.md)
+- [Review of versions, and the last wrong answers](review-of-versions.md)
 - [Running only at cluster version 4 or later](running-only-at-version-4.md)
 - [A salvage stops keys, and merges by version](salvage-merges-by-version.md)
 - [Splitting the server into crates](server-crates.md)
 - [Checking transactions that return no versions](transaction-checker.md)
+- [Transactions, expiry and holds in gRPC, the libraries and the command line](transaction-interfaces.md)
+- [The origin and the proposer of transactions](transaction-origin.md)
+- [Transactions in the simulator](transaction-simulation.md)
 - [The store's part of transactions](transaction-store.md)
+- [Views and settlement in the node](transaction-views.md)
 - [The 29 ways in which 0.3.0 lost data or answered wrongly](wrong-answers-of-0.3.0.md)
 
 ## Targets
