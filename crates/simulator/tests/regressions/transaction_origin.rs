@@ -121,6 +121,29 @@ fn booking_takes_one_round_trip_and_one_attempt() {
     assert_eq!(report.load_counters.get_count("transaction_retry"), 0);
 }
 
+/// With equal delays, each of the four remaining members can estimate that two others are nearer to the origin.
+#[test]
+fn reads_get_their_values_in_a_region_whose_member_is_dead() {
+    let read_keys = |time_ms| {
+        send_transaction(
+            time_ms,
+            1,
+            create_transaction("", [LEG, RECORD].map(|key| (key, Operation::Get))),
+        )
+    };
+    let script = [
+        inject_fault(28_000, &[6], NodeFault::Kill, 16_000),
+        (32_000..42_000).step_by(200).flat_map(read_keys).collect(),
+    ];
+    for seed in 0..4 {
+        let scenario = create_delmora_scenario(PinnedProtocol::Timestamp, 10, &script);
+        let scenario = Scenario { seed, delays_us: [[250; 5]; 5], jitter_us: 500, ..scenario };
+        let latency_ms = find_max_latency_ms(&run_passing_scenario(scenario), 32_000);
+        // A read without its reports waits for the timeout of its attempt, 1.3 s.
+        assert!(latency_ms < 1_000, "seed {seed}: {latency_ms} ms");
+    }
+}
+
 #[test]
 fn retry_through_any_node_and_resolve_on_any_key_give_the_original_result() {
     use OperationResult::Status;

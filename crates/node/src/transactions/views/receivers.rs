@@ -1,5 +1,5 @@
 //! Decides to which nodes one replica sends its votes. All members compute the same votes, so each node needs them from
-//! only one: a member in its own region, or else the two nearest ones, because the members' estimates can disagree.
+//! only one: a member in its own region, or else the two nearest ones and one that depends on no estimate of distance.
 
 use epochkv_consensus::{MAX_MEMBERS, NodeId};
 use rustc_hash::FxHashMap;
@@ -9,7 +9,7 @@ use crate::context::NodeContext;
 use crate::range::{Range, RangeTable};
 use crate::transactions::NodeParts;
 
-/// The count of members that send to a region without one.
+/// The count of nearest members that send to a region without one.
 const REMOTE_SENDER_COUNT: usize = 2;
 /// How long a decision is kept. Round trips and regions become known after the first one.
 const DECISION_LIFETIME_US: u64 = 1_000_000;
@@ -99,6 +99,11 @@ fn is_sender(senders: &[NodeId], target: NodeId, context: &NodeContext) -> bool 
     let local_senders = NodeList::from_iter(senders.iter().copied().filter(is_in_region));
     if let Some(index) = (target.0 as usize).checked_rem(local_senders.len()) {
         return local_senders[index] == own_id;
+    }
+    // The members' estimates can disagree so that each takes others for the nearest.
+    if (target.0 as usize).checked_rem(senders.len()).is_some_and(|index| senders[index] == own_id)
+    {
+        return true;
     }
     let get_rank = |sender: NodeId| {
         let neighbors = context.links.iter_peers().map(|(node, _)| node).filter(is_in_region);
