@@ -10,11 +10,11 @@ use epochkv_kv::MemoryUse;
 use smallvec::SmallVec;
 
 use crate::backoff::Backoff;
+use crate::clock::durations::Durations;
 use crate::clock::stamp_history::{HistoryGap, StampHistory, add_abandoned_times};
 use crate::clock::wall_clock::AbandonedTimes;
 use crate::clock::wall_clock::WallClock;
 use crate::events::{Events, RoutePosition};
-use crate::expiry::Durations;
 use crate::flat_intervals::FlatIntervals;
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition, RelayPath, TransactionMessage};
 use crate::log_buffer::LogBuffer;

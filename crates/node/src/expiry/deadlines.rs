@@ -1,9 +1,7 @@
-//! Converts the durations of a request into deadlines, once, at the node that takes it, and has each replica
-//! measure them.
+//! Converts the durations of a request into deadlines, once, at the node that takes it.
 
 use epochkv_kv::{Operation, TimeBounds};
 
-use super::durations::CurrentTime;
 use crate::context::NodeContext;
 use crate::{Refusal, Request};
 
@@ -30,23 +28,6 @@ pub(crate) fn assign_deadlines(
         }
         _ => Ok(()),
     }
-}
-
-/// Starts to measure each duration in the encoded `command`, which this node appends to a log.
-#[inline]
-pub(crate) fn measure_durations(command: &[u8], context: &mut NodeContext) {
-    epochkv_kv::visit_encoded_durations(command, |deadline, extended_hold_id| {
-        if let Some(now) = find_current_time(context) {
-            let key = epochkv_kv::get_encoded_key(command);
-            context.durations.start_measurement(key, extended_hold_id, deadline, now);
-        }
-    });
-}
-
-pub(super) fn find_current_time(context: &NodeContext) -> Option<CurrentTime> {
-    let now_us = context.get_time_us();
-    let agreed_ms = context.get_wall_clock().get_agreed_ms(now_us)?;
-    Some(CurrentTime { monotonic_ms: now_us / 1000, agreed_ms })
 }
 
 fn get_time_bounds(context: &NodeContext) -> Result<TimeBounds, Refusal> {

@@ -5,17 +5,14 @@
 //! | File | Job |
 //! |---|---|
 //! | `deadlines` | Converts the durations of a request into deadlines |
-//! | `durations` | Measures those durations again at each replica |
 //! | `holds` | Runs the steps of a client's request on a hold |
 //! | `timer` | Ends the keys and holds whose deadlines have passed |
 
 mod deadlines;
-mod durations;
 mod holds;
 mod timer;
 
-pub(crate) use self::deadlines::{assign_deadlines, measure_durations};
-pub(crate) use self::durations::Durations;
+pub(crate) use self::deadlines::assign_deadlines;
 use self::holds::HoldRequests;
 use self::timer::ExpiryTimer;
 use crate::transactions::{NodeParts, Views};

@@ -16,9 +16,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::TIMER_TOKEN_FLAG;
-use super::deadlines::find_current_time;
 use crate::context::NodeContext;
 use crate::range::RangeTable;
+use crate::range::find_current_time;
 use crate::requests::{Caller, InternalResponse};
 use crate::transactions::{NodeParts, Views};
 use crate::{Request, Response};

@@ -6,9 +6,9 @@ use epochkv_consensus::{
 };
 
 use super::RangeData;
+use super::durations::measure_durations;
 use crate::context::NodeContext;
 use crate::events::{Execution, Work};
-use crate::expiry::measure_durations;
 use crate::format::{LogRecord, PeerMessage, StreamItem};
 use crate::network::AwaitedSync;
 use crate::state_machine::{HORIZON_REQUEST_NUMBER, SETTLE_REQUEST_NUMBER, find_command};

@@ -6,6 +6,7 @@ mod coordinator;
 mod copies;
 mod cutover;
 mod distant_backoff;
+mod durations;
 mod followers;
 mod full_members;
 mod horizon;
@@ -46,6 +47,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::adjacent_epochs::{AdjacentEpochs, EpochInput, ReplayedClosings};
 use self::coordinator::CoordinatorState;
+pub(crate) use self::durations::find_current_time;
 pub(crate) use self::followers::{OutgoingStream, send_item};
 pub(crate) use self::full_members::{excludes_full_members, should_stop_following};
 pub(crate) use self::host::RangeHost;
