@@ -11,8 +11,6 @@ use crate::simulation::Simulation;
 
 /// The most transactions with complete results that are retried at the end, to find lost request records.
 const MAX_RETRY_COUNT: usize = 8;
-/// The most retries that share one timeout. A `max_pending_bytes` of 32 KB passes only about four large transactions a second.
-const MAX_CONCURRENT_RETRY_COUNT: usize = 64;
 /// The time within which a cluster without faults must have expired every key and hold.
 const EXPIRY_TIMEOUT_US: u64 = 30_000_000;
 const EXPIRY_POLL_INTERVAL_US: u64 = 600_000;
@@ -51,11 +49,9 @@ impl Simulation {
         self.random.shuffle_items(&mut requests);
         requests.truncate(MAX_RETRY_COUNT);
         requests.extend(self.list_retriable(|sent| !sent.is_complete));
-        for group in requests.chunks(MAX_CONCURRENT_RETRY_COUNT) {
-            self.execute_requests(
-                group.iter().map(|request| create_retry(request, true)).collect(),
-            )?;
-        }
+        self.execute_requests(
+            requests.iter().map(|request| create_retry(request, true)).collect(),
+        )?;
         // Only a resolve returns the versions of a hold's legs.
         let holds = self.list_retriable(|sent| {
             matches!(sent.request, Request::Hold(_)) && sent.has_executed() && !sent.is_complete
