@@ -24,6 +24,8 @@ pub(super) enum PartProgress {
     Refused(Box<Refusal>),
     /// The part is void, and says nothing about the request ID.
     Void,
+    /// The same, because its proposer cannot judge the ID. That can last for minutes, so the other keys may answer.
+    Postponed,
 }
 
 #[derive(Debug)]
@@ -118,6 +120,10 @@ impl AttemptState {
         }
     }
 
+    pub fn is_postponed(&self) -> bool {
+        self.parts.iter().any(|part| part.progress == PartProgress::Postponed)
+    }
+
     /// Returns the record that an attempt with the same request ID has left on any key.
     pub fn find_record(&self) -> Option<&WriteResult> {
         self.parts.iter().filter_map(PartState::find_stored).find(|result| result.is_part_result())
@@ -140,6 +146,9 @@ impl AttemptState {
         }
         if (0..self.parts.len()).any(|index| self.awaits_part(index, has_exact_results)) {
             return Verdict::Wait;
+        }
+        if self.is_postponed() && (needs_results || iter_stored().next().is_none()) {
+            return Verdict::Retry;
         }
         // A lookup that found nothing may have preceded the part of a concurrent retry, whose record another key has.
         let is_refused = |part: &PartState| matches!(part.progress, PartProgress::Refused(_));
@@ -181,6 +190,41 @@ impl AttemptState {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn expired_id_on_one_key_is_the_answer_while_another_proposer_cannot_judge_it() {
+        let decide_verdict = |progress| {
+            let create_part = |progress| PartState {
+                proposer: NodeId(1),
+                progress,
+                returns_values: true,
+                confirmed_at_us: 0,
+            };
+            let parts = [PartProgress::Postponed, progress].map(create_part).into();
+            let attempt = AttemptState {
+                stamp: Timestamp(1),
+                lead_us: 0,
+                parts,
+                due_at_us: 0,
+                inquiry_count: 0,
+                follows_record: false,
+            };
+            attempt.decide_verdict(true)
+        };
+        let expired = WriteResult {
+            status: WriteStatus::IdExpired,
+            version: 0,
+            was_present: false,
+            counter: None,
+            previous_value: None,
+        };
+        assert_eq!(decide_verdict(PartProgress::Sent), Verdict::Wait);
+        assert_eq!(decide_verdict(PartProgress::Yes), Verdict::Retry);
+        assert_eq!(
+            decide_verdict(PartProgress::Stored(expired)),
+            Verdict::Answer(TransactionStatus::IdExpired)
+        );
+    }
 
     #[test]
     fn lookup_without_a_record_is_repeated_once_another_key_has_shown_one() {

@@ -286,6 +286,7 @@ impl Origin {
                 pending.publish_open_attempts(parts);
                 if pending.phase == Phase::Running && attempt.stamp == pending.last_stamp {
                     parts.context.count_event("transaction_retry");
+                    let phase = if attempt.is_postponed() { Phase::Postponed } else { phase };
                     self.restart_transaction(counter, phase);
                 }
             }

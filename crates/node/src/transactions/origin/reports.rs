@@ -172,7 +172,7 @@ impl Origin {
             return None;
         }
         state.progress = PartProgress::Void;
-        let (proposer, mut phase) = (state.proposer, Phase::Starting);
+        let proposer = state.proposer;
         match refusal {
             PartRefusal::Late(clock) => {
                 parts.context.count_event("part_late");
@@ -185,7 +185,7 @@ impl Origin {
                 let key = pending.keys[part_index].clone();
                 self.proposers.record_refusal(&key, proposer, parts);
             }
-            PartRefusal::Postponed => phase = Phase::Postponed,
+            PartRefusal::Postponed => state.progress = PartProgress::Postponed,
             PartRefusal::BelowStampFloor(floor_s) if pending.count_open_attempts() == 0 => {
                 parts.context.count_event("attempt_before_id_removal");
                 parts.requests.raise_first_use(request_number, floor_s);
@@ -211,7 +211,7 @@ impl Origin {
                 return void_part;
             }
         }
-        self.conclude_attempt(counter, index, phase, parts);
+        self.conclude_attempt(counter, index, Phase::Starting, parts);
         void_part
     }
 
