@@ -132,18 +132,33 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 
 | Target of 0.4.0 | Measured | Result |
 |---|---|---|
-| Each of the 29 wrong answers is fixed, an upgrade step or in the fault model | [25 of 29](wrong-answers-of-0.3.0.md); parts of rows 2, 17, 26 and 28 remain, and row 18 is [in doubt](review-of-mixed-versions.md) | **Partly met** |
-| An independent check of the six changes and their replaced tests | Q, S, I and T were tested; V had [a smoke test](review-of-mixed-versions.md). Not every replaced test has a verdict. | **Partly met** |
-| Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`, but with go-redis 5.2.9 and `MaxRetries: 3`, not version 9 with its defaults | **Partly met** |
+| Each of the 29 wrong answers is fixed, an upgrade step or in the fault model | [All 29](wrong-answers-of-0.3.0.md). The test of receipts during a split passes without its fix. | Met, with that gap |
+| An independent check of the six changes and their replaced tests | [V](review-of-versions.md) and [R](review-of-redis.md) now have one. Eight dropped upgrade tests and 18 Redis tests were judged by name, and recordings have 500 rows, not 20,000. The simulated operator confirms disks more readily than before. | **Partly met** |
+| Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`. CI has go-redis 5; 9.7.3 ran [in the review](review-of-redis.md). | Met |
 | The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
 | Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
-| `.ci/run` passes three times in a row, each within 15 minutes | 651 s from a fresh clone and 780 s, both beside other load and with failed seeds; no three passes | **Open** |
-| `.ci/extended` passes | Not run | **Open** |
+| `.ci/run` passes three times in a row, each within 15 minutes | See [the runs](ci-graph.md#runs-with-transactions) | **Open** |
+| `.ci/extended` passes | 993 s at `a862cbb1`, with two surviving mutants. Both now have a test. | **Open** |
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
 | The opening's cores and write p99 are no worse than at `95d4efa8` | `7c377e8f`: 13.2, 13.6, 13.4 cores at 269, 238, 242 ms. `95d4efa8`: 14.0, 13.5, 10.8 at 237, 251, 283. Alternating, thin LTO, 45 nodes; every check passed. | Met by the medians |
-| Redis pipelines on many keys are no slower than at `95d4efa8` | [10 to 20% slower, and 40 to 70% under `ONCE`](redis-resends.md), with unmatched builds on a busy machine | **Missed** |
-| Transactions and holds | The [store](transaction-store.md), the [checker](transaction-checker.md) and [exact timestamps](exact-timestamps.md) exist. No client can use them. | **Open** |
-| Large data, speed, local reads, watches, libraries, the manual | Not started | **Open** |
+| Redis pipelines on many keys are no slower than at `95d4efa8` | [40 to 110% slower under `ONCE`](redis-transactions.md); otherwise 0 to 44%, on a busy machine | **Missed** |
+| Transactions, holds, expiry and snapshots in every interface | Built. Independent tests of [bookings](review-of-bookings.md), [Redis](review-of-redis.md) and [snapshots](review-of-snapshots.md) found no partial or repeated booking. A suspension can still make a deadline up to 500 ms early. | Met, with that bug |
+| Multi-leg opening: p99 of 270 ms | [433, 484, 507](transaction-speed.md) at 20 cores; the bookings alone 265 | **Missed** |
+| 100,000 bookings/s at 300 ms, beside PostgreSQL | 68% fail; 280 ms at 30,000/s. PostgreSQL was not run. | **Missed** |
+| Twelve keys: 300 ms | All fail at 22,500/s; 272 ms at 4,500/s | **Missed** |
+| Sold-out legs with cancellations: 300 ms | 276 | Met |
+| 100,000 holds expire: back within 3 s, same p99 | 22% of the bookings fail meanwhile | **Missed** |
+| A killed node: no failed booking, worst second 1,000 ms | No failure; 1,874 ms, and 930 at 40% of the load | **Missed** |
+| Single-key opening within 3% | p99 2% higher, cores 5% higher | **Missed** |
+| 100,000 fresh seeds; the design's mutants | [18,000 at changing commits; 29 of 30 mutants, and one does not apply](transaction-simulation.md). The rule of amendment 1 has no mutant. | **Open** |
+| Resident memory under overwrites: 1.5 times the data | [1.42](capacity.md) on a node with 5 million records; [1.16](page-size.md) in the store with growing values. Not run at 67 million. | Met at that size |
+| A full, slow or stalled node needs no operator (B2, B3) | [Built](capacity.md) and [reviewed](review-of-capacity.md). The growth from 45 to 50 ran only in the state machine. | **Partly met** |
+| 5 disk bytes per client byte; restart in 20 s (B4) | 5.35 with increments at 1 million records, which are not merged | **Open** |
+| Restore of 1,000,000 records/s; rebuild in 90 s (B5) | [320,000](snapshots.md); the rebuild is unchanged | **Missed** |
+| A clean reboot needs no operator (B6) | [Not safe by default](clean-stops.md); the status prints the command. An opt-in rule is not merged. | **Partly met** |
+| Goodput of 90% at three times the capacity (B7) | Not started. Transactions beyond the capacity lower the goodput. | **Open** |
+| SIGTERM fails no call (B8); `/healthz` during a recovery (B9) | Fixed, each with a test | Met |
+| Single-key speed, local reads, watches, libraries, the manual | Not started | **Open** |
 
 ### Targets of 0.2.0
 

@@ -92,3 +92,12 @@ A node that is not pipelined takes no input during a sync, so the window exists 
 ## Fresh seeds
 
 The goal was 100,000. The machine's load was 50 to 260, and 18,000 ran, from 500,010,000 upwards, at changing commits. The failures among them are in the lists above.
+
+## After the freeze
+
+A review found that reads of several keys timed out while the origin's neighbor was dead: with equal delays, every member took two others for the nearest. One member now always reports.
+That changed the schedules, and seed 92 of `holds` then stalled. All clocks had jumped by 70 days, and a leader that had not restarted postponed its part of a retry, while another key answered *expired*.
+By reading, the origin retried at once and never took that answer; it now waits for the other keys. The seed passes, and a unit test has the rule.
+
+The final retries have one timeout again, since groups had loosened the check. Seed 853, which had led to the groups, now takes another schedule, so its slow progress is not fixed, and is a known issue.
+Nobody else has checked these changes.
