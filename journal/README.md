@@ -127,6 +127,8 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [The store's part of transactions](transaction-store.md)
 - [Views and settlement in the node](transaction-views.md)
 - [The 29 ways in which 0.3.0 lost data or answered wrongly](wrong-answers-of-0.3.0.md)
+- [Review of full nodes and capacity-aware placement](review-of-capacity.md)
+- [The speed of transactions](transaction-speed.md)
 
 ## Targets
 
