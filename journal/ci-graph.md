@@ -50,3 +50,12 @@ part of which fit beside the audit, and complete runs took 651, 780, 687 and 730
 
 `.ci/extended` took 703 s, with 8,263 CPU seconds for the simulator's mutants. Most of that goes to mutants that only a script catches, since each first runs 500 seeds
 and then all scripts. Naming the script in the mutant's entry would avoid both.
+
+## Runs with transactions
+
+| Commit | Seconds | Result |
+|---|---|---|
+| `a1187fa9`, a fresh clone, beside other seed runs | 879 | `test` failed: the node's modules had an import cycle. |
+| `35aa4eaa` | about 600 | `upgrade` failed: the check for a copy with the same name refused a node whose new address was recorded between two reads. It now asks the endpoint again. No test forces that race. |
+
+The simulator takes 11,800 CPU seconds, and is the critical path.

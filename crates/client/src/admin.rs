@@ -123,6 +123,8 @@ impl AdminClient {
         if answer.is_address_unlisted
             && let Some(entry) = directory.get_node(NodeId(answer.node_id))
             && self.is_running_as_listed(&entry.info).await
+            // The list may have recorded the endpoint's new address meanwhile, so that it has answered itself.
+            && self.get_directory_delta(u64::MAX).await?.is_address_unlisted
         {
             let message = format!(
                 "the endpoint is node {}, but another process with that ID runs at its listed address {}. \
