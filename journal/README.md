@@ -139,7 +139,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 | Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`. CI has go-redis 5; 9.7.3 ran [in the review](review-of-redis.md). | Met |
 | The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
 | Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
-| `.ci/run` passes three times in a row, each within 15 minutes | See [the runs](ci-graph.md#runs-with-transactions) | **Open** |
+| `.ci/run` passes three times in a row, each within 15 minutes | [One pass, in 704 s](ci-graph.md#runs-with-transactions), after two runs that each found a bug | **Open** |
 | `.ci/extended` passes | 993 s at `a862cbb1`, with two surviving mutants. Both now have a test. | **Open** |
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
 | The opening's cores and write p99 are no worse than at `95d4efa8` | `7c377e8f`: 13.2, 13.6, 13.4 cores at 269, 238, 242 ms. `95d4efa8`: 14.0, 13.5, 10.8 at 237, 251, 283. Alternating, thin LTO, 45 nodes; every check passed. | Met by the medians |

@@ -56,6 +56,7 @@ and then all scripts. Naming the script in the mutant's entry would avoid both.
 | Commit | Seconds | Result |
 |---|---|---|
 | `a1187fa9`, a fresh clone, beside other seed runs | 879 | `test` failed: the node's modules had an import cycle. |
-| `35aa4eaa` | about 600 | `upgrade` failed: the check for a copy with the same name refused a node whose new address was recorded between two reads. It now asks the endpoint again. No test forces that race. |
+| `35aa4eaa` | 701 | `upgrade` failed: the check for a copy with the same name refused a node whose new address was recorded between two reads. It now asks the endpoint again. No test forces that race. |
+| `81577435` | 704 | All 28 stages passed. |
 
 The simulator takes 11,800 CPU seconds, and is the critical path.

@@ -57,3 +57,8 @@ Evacuations ended, and the replicas returned once. A repair whose only target is
 - A real control group's limit, a node that stays slow, a stalled copy, lease reads, an upgrade with a full node, and a growth from 45 to 50 nodes.
 - The diffs of `history_checker`, `simulator/src/votes.rs`, `kv/tests/transactions/replica.rs` and the mutants were not read.
 - No Rust test was run.
+
+## After the review
+
+The lead fixed both serious finds, each with a simulator test that fails without its fix. At `81577435` the full member stopped at 2.03 MB, and eight runs of the `MGET` script had no slow request.
+That script had failed in only one of eight runs, so the simulator test is the stronger evidence.
