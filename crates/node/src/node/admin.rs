@@ -412,6 +412,13 @@ impl Node {
         self.describe_replicas(&ids)
     }
 
+    /// Returns the targets of a possible move of `range` whose answer the closing of its epoch needs.
+    pub fn list_awaited_move_targets(&self, range: RangeId) -> Vec<NodeId> {
+        self.ranges
+            .find(range)
+            .map_or_else(Vec::new, |range| range.data.list_awaited_move_targets())
+    }
+
     /// Returns the ranges that have a replica here, in any order.
     pub fn list_range_ids(&self) -> Vec<RangeId> {
         self.ranges.iter_ids().collect()

@@ -25,6 +25,13 @@ pub(crate) struct MoveTargets {
     next_query_us: u64,
 }
 
+impl MoveTargets {
+    fn list_unanswered(&self) -> Vec<NodeId> {
+        let unanswered = self.has_answered.iter().filter(|(_, has_answered)| !**has_answered);
+        unanswered.map(|(&node, _)| node).collect()
+    }
+}
+
 impl RangeData {
     /// Notes those of `nodes` that are no members.
     pub(crate) fn add_move_targets(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
@@ -49,6 +56,14 @@ impl RangeData {
         state.map_or_else(Vec::new, |state| state.list_move_targets(self.id))
     }
 
+    /// Returns the targets that have not answered the current round.
+    pub(crate) fn list_awaited_move_targets(&self) -> Vec<NodeId> {
+        self.supervision
+            .move_targets
+            .as_ref()
+            .map_or_else(Vec::new, |targets| targets.list_unanswered())
+    }
+
     /// Returns whether every target has answered, and otherwise asks the remaining ones.
     pub(super) fn check_move_targets(&mut self, context: &mut NodeContext) -> bool {
         if context.get_cluster_version() < crate::ClusterVersion::V5 {
@@ -64,8 +79,7 @@ impl RangeData {
             (targets.member_boots, targets.round, targets.next_query_us) =
                 (member_boots, now_us, 0);
         }
-        let unanswered = targets.has_answered.iter().filter(|(_, has_answered)| !**has_answered);
-        let unanswered = Vec::from_iter(unanswered.map(|(&node, _)| node));
+        let unanswered = targets.list_unanswered();
         if !unanswered.is_empty()
             && super::coordinator::restart_timer(
                 &mut targets.next_query_us,

@@ -8,7 +8,7 @@ use epochkv_control::NodeState;
 use epochkv_node::{ReplicaState, ReplicaStatus};
 
 use super::damage::Damage;
-use crate::machine::get_machine_index;
+use crate::machine::{Machine, get_machine_index};
 use crate::simulation::Simulation;
 
 /// The time from the end of the faults until the operator looks at a stalled range.
@@ -56,6 +56,21 @@ impl Simulation {
         }
     }
 
+    /// Returns whether `member` is sealed in `epoch` and awaits a move's target that will never answer.
+    ///
+    /// A target that has left the cluster and stopped sends nothing. The members ignore a lost one that still runs.
+    fn awaits_lost_target(&self, member: &Machine, epoch: &Epoch) -> bool {
+        let Some(process) = &member.process else { return false };
+        let is_sealed =
+            |status: &ReplicaStatus| status.epoch == *epoch && status.state == ReplicaState::Sealed;
+        member.statuses.iter().any(is_sealed)
+            && process.node.list_awaited_move_targets(epoch.range).into_iter().any(|node| {
+                let target = &self.machines[get_machine_index(node)];
+                target.state == Some(NodeState::Lost)
+                    || (!target.is_member() && target.process.is_none())
+            })
+    }
+
     /// Returns the event that counts a confirmation for `epoch`, if its members' statuses show a documented stall.
     ///
     /// No majority may be trusted. Either a member is unusable or lost, or the reports of dependency order are undecidable.
@@ -84,12 +99,8 @@ impl Simulation {
         } else if !lost.is_empty() || statuses.any(is_unusable) {
             has_counted("closing_awaits_confirmation").then_some("sim_disk_confirmed")
         } else if has_counted("closing_awaits_move_target")
-            && self.machines.iter().any(|machine| {
-                machine.state == Some(NodeState::Lost)
-                    || (!machine.is_member() && machine.process.is_none())
-            })
+            && remaining.iter().any(|machine| self.awaits_lost_target(machine, epoch))
         {
-            // A target that has left the cluster never answers. The members ignore a lost one that still runs.
             Some("sim_disk_confirmed")
         } else {
             (epoch.protocol == ProtocolKind::Dependency && has_counted("closing_undecidable"))

@@ -13,7 +13,7 @@ mod workload;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_kv::{Transaction, TransactionStatus};
+use epochkv_kv::{Command, Operation, Transaction, TransactionStatus};
 use epochkv_node::{Refusal, Request, Response};
 
 use self::history::RecordedCall;
@@ -51,6 +51,8 @@ pub(crate) struct Transactions {
     sent: BTreeMap<Bytes, SentRequest>,
     calls: Vec<RecordedCall>,
     hold_endings: HoldEndings,
+    /// The size of the largest value that a single-key put has sent to each key.
+    put_sizes: BTreeMap<Bytes, usize>,
 }
 
 /// Returns what `response` says about the request ID of a write, a transaction or a hold.
@@ -78,6 +80,12 @@ impl Transactions {
 
     /// Notes that `request` is sent. Returns whether it repeats a request whose result is stored.
     pub fn record_request(&mut self, request: &Request) -> bool {
+        if let Request::Write(Command { key, operation: Operation::Put { value, .. }, .. }) =
+            request
+        {
+            let size = self.put_sizes.entry(key.clone()).or_default();
+            *size = value.len().max(*size);
+        }
         let Some(request_id) = find_request_id(request).filter(|_| has_steps(request)) else {
             return false;
         };
@@ -101,7 +109,7 @@ impl Transactions {
         let is_complete = match (request, response) {
             (_, Response::Refused(_) | Response::Unknown) => false,
             (Request::Transaction(transaction), Response::Transaction(result)) => {
-                check_result_form(transaction, result)?;
+                check_result_form(transaction, result, &self.put_sizes)?;
                 result.operations.iter().all(|result| result.find_exact().is_some())
             }
             (Request::Hold(_), Response::Hold(_)) | (Request::Write(_), Response::Write(_)) => {

@@ -1,5 +1,7 @@
 //! What the requests of this module have in common: transactions, requests on holds, and writes with a deadline.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use epochkv_kv::{
     Command, HoldAction, Operation, OperationResult, Transaction, TransactionResult,
@@ -77,18 +79,22 @@ pub(super) fn is_permanent(request: &Request) -> bool {
 }
 
 /// Checks that `result` has the detail that `transaction` asks for. A retry lacks that of an expired or removed record.
+///
+/// `put_sizes` has the size of the largest value that a put has sent to each key.
 pub(super) fn check_result_form(
     transaction: &Transaction,
     result: &TransactionResult,
+    put_sizes: &BTreeMap<Bytes, usize>,
 ) -> Result<(), String> {
     let has_executed =
         matches!(result.status, TransactionStatus::Applied | TransactionStatus::Aborted);
     let expected_count = if has_executed { transaction.operations.len() } else { 0 };
     let may_expire = !transaction.is_read_only() && !is_permanent_id(&transaction.request_id);
-    let value_count =
-        transaction.operations.iter().filter(|item| item.operation.returns_value()).count();
-    let may_omit_values = value_count * epochkv_kv::MAX_VALUE_SIZE
-        > epochkv_kv::MAX_TRANSACTION_RESULT_BYTES
+    let reads = transaction.operations.iter().filter(|item| item.operation.returns_value());
+    let max_result_bytes: usize = reads.filter_map(|item| put_sizes.get(&item.key)).sum();
+    // A result above the limit omits all of its values.
+    let may_omit_values = max_result_bytes > epochkv_kv::MAX_TRANSACTION_RESULT_BYTES
+        && result.get_size() == 0
         && !transaction.is_read_only();
     let mut pairs = transaction.operations.iter().zip(&result.operations);
     let is_valid = result.operations.len() == expected_count
