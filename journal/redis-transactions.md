@@ -64,3 +64,15 @@ A timer that resumed deferred commands with nothing in flight did not end the er
 **`ONCE` on many keys is still 40 to 110% slower than in 0.3.0.** The cost is the guard: every replica decodes a batch, and looks up a second ID. No single function dominates its profile.
 One guard ID for all keys of a submission, a prefetch of the second step's record, and steps without an allocation together gave 695, 693, 775 and 1,016 ms, against 842, 707, 800 and 711. That was reverted.
 Dropping the guard would end the cost, but any command on the key would then cancel the ID that the client is about to retry.
+
+## Ordered submission in the origin: not built
+
+Rising stamps order one connection's transactions only while no attempt is void. About 1% are late, and a switch voids all that are in flight.
+
+| Design | Why not |
+|---|---|
+| Rising stamps, and another attempt after a void one | The repeated transaction takes effect after its successors. That is a wrong order, which no error reports. |
+| Rising stamps, and an error after a void attempt | A successor takes effect although its predecessor has failed, and pipelines of two transactions, which succeed today, would fail in 1% of the cases. |
+| The origin withholds a vote for the successor until the predecessor is decided | A vote must follow from the logs. The death of the origin would block the keys. |
+| A successor's part votes void unless the predecessor's ID has a record on the common key | Safe. But it needs the predecessor's outcome, so 100 transactions are a chain of 100 exchanges of votes, during which the hot key's cursor stands still for every client. |
+| One attempt for several transactions, with a request ID, a vote and a version per step | Safe, and the right design: they are void together. It changes the part's format, the evaluator, the reports and the records, and did not fit into the time. |

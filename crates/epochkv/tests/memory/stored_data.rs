@@ -45,6 +45,20 @@ async fn wait_until_writable(client: &Client) {
 }
 
 #[tokio::test]
+async fn reads_of_absent_keys_store_no_data() {
+    let cluster = start_cluster(1, 4 * MIB, &[]).await;
+    let client = connect_client(&cluster, None).await;
+    // 8 MB of keys.
+    for read_index in 0..500 {
+        let keys = (0..16).map(|index| format!("{index}/{read_index}/{}", "k".repeat(1000)));
+        let states = client.get_many(keys).await.unwrap();
+        assert!(states.iter().all(|state| state.value.is_none()));
+    }
+    client.put("key", "value").await.unwrap();
+    assert!(get_max_data_bytes(&cluster).await < MIB);
+}
+
+#[tokio::test]
 async fn tombstones_fill_a_node_and_are_then_purged() {
     let cluster = start_cluster(1, 8 * MIB, &[FAST_HORIZON, FAST_SETTLING]).await;
     let client = connect_client(&cluster, None).await;
@@ -136,11 +150,10 @@ async fn full_node_bounds_the_records_of_deletes_and_still_accepts_one_that_free
     assert!(get_max_data_bytes(&cluster).await <= MAX_DATA_BYTES + 2 * MIB);
     let error = client.delete("absent").await.unwrap_err();
     assert!(error.to_string().contains("exhausted its reserve"), "{error}");
-    // A read of several keys stores a tombstone for each absent one, and nothing for the others.
+    // A read of several keys stores no data.
     let states = client.get_many(["large/0", "large/1"]).await.unwrap();
     assert!(states.iter().all(|state| state.value == Some(create_value(MAX_VALUE_SIZE))));
-    let error = client.get_many(["large/0", "absent"]).await.unwrap_err();
-    assert_eq!(error.get_refusal_reason(), Some(RefusalReason::Full), "{error}");
+    assert_eq!(client.get_many(["large/0", "absent"]).await.unwrap()[1].value, None);
     for index in 0..4 {
         assert_eq!(
             client.delete(format!("large/{index}")).await.unwrap().status,

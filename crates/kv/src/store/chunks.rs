@@ -138,7 +138,7 @@ impl Store {
         };
         self.requests.remove_expired(reader.read_u32()?);
         // The export that starts here has all their entries.
-        (self.queues, self.retained) = Default::default();
+        (self.queues, self.retained, self.read_timestamps) = Default::default();
         match &mut self.lost_records {
             Some(lost) => lost.add_delta(self.keys.purge_state, state),
             None => self.keys.adopt_purge_state(state),

@@ -25,7 +25,7 @@ pub(super) struct PurgeState {
     pub purged_before_s: u32,
     /// The highest stamp of a purged tombstone plus 1, or 0 if none was purged.
     pub complete_since_s: u32,
-    /// The timestamp of a key that stores none: at least that of every purged tombstone.
+    /// The timestamp of a key that stores none: at least that of every purged tombstone and merged read timestamp.
     pub timestamp_floor: Option<Attempt>,
 }
 
@@ -67,26 +67,20 @@ impl KeyTable {
         self.get_state(self.map.find_position(key))
     }
 
-    pub fn find_timestamp(&self, position: Position) -> Option<Attempt> {
-        let stored =
-            self.get_state(position).timestamp.and_then(|bytes| Attempt::read(&mut Reader(bytes)));
-        stored.or(self.purge_state.timestamp_floor)
+    /// Returns the timestamp in the record at `position`.
+    pub fn find_stored_timestamp(&self, position: Position) -> Option<Attempt> {
+        Attempt::read(&mut Reader(self.get_record(position)?.timestamp?))
     }
 
-    /// Raises the timestamp of `key` to `attempt`, or returns the one that is not below it. The record gets the stamp
-    /// `horizon_s`, because a delta would otherwise omit the change.
-    pub fn raise_timestamp(
+    /// Sets the timestamp of `key`, whose position is `position`. The record gets the stamp `horizon_s`, because a delta would
+    /// otherwise omit the change.
+    pub fn set_timestamp(
         &mut self,
+        position: Position,
         key: &[u8],
         attempt: Attempt,
         horizon_s: u32,
-    ) -> Result<(), Attempt> {
-        let position = self.map.find_position(key);
-        if let Some(timestamp) =
-            self.find_timestamp(position).filter(|&timestamp| timestamp >= attempt)
-        {
-            return Err(timestamp);
-        }
+    ) {
         let KeyRecord { version, value, lifetime, .. } = self.get_state(position);
         let value = value.map(Scratch::from_slice);
         let record = KeyRecord::new(horizon_s, version, value.as_deref());
@@ -95,7 +89,6 @@ impl KeyTable {
             key,
             KeyRecord { timestamp: Some(&attempt.encode()), lifetime, ..record },
         );
-        Ok(())
     }
 
     /// Keeps the tombstone of `key` from a purge with `before_s`, here and on a replica that repeats the purge with a delta.

@@ -14,7 +14,7 @@ impl Store {
     pub fn find_median_key(&self) -> Option<Bytes> {
         let interval_bytes = self.get_memory_use().stored_bytes.div_ceil(SAMPLE_COUNT).max(1);
         let mut samples = Vec::new();
-        for table in self.list_tables() {
+        for table in self.list_tables().into_iter().filter(|table| table.get_size() > 0) {
             let map = table.export_map();
             samples.extend(
                 iter_samples(&map, interval_bytes).map(|entry| table.copy_command_key(entry)),

@@ -15,6 +15,7 @@ mod merge;
 mod prefetch;
 mod queue_execution;
 mod queue_queries;
+mod read_timestamps;
 mod request_table;
 mod retention;
 mod snapshot_queries;
@@ -40,6 +41,7 @@ use key_table::KeyTable;
 pub use lost_records::LostRecords;
 pub use prefetch::{ACCESS_GROUP_SIZE, Access, prefetch_accesses};
 pub use queue_execution::TransactionProgress;
+use read_timestamps::ReadTimestampTable;
 pub use request_table::PermanentRequestStats;
 use request_table::RequestTable;
 pub use retention::ExpiryChange;
@@ -48,7 +50,7 @@ use table::StoreTable;
 /// A larger value has a page of its own, which a read shares without a copy.
 pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::PAGE_SIZE;
 
-const TABLE_COUNT: usize = 5;
+const TABLE_COUNT: usize = 6;
 
 /// A scan page ends after reading this many records. A page of the map that has only
 /// tombstones counts as one.
@@ -84,6 +86,7 @@ pub struct Store {
     fingerprints: FingerprintTable,
     queues: EntryTable<QueueEntry>,
     retained: EntryTable<StoredOutcome>,
+    read_timestamps: ReadTimestampTable,
     progress: TransactionProgress,
     restore_progress: RestoreProgress,
     /// `None` unless the store comes from a damaged snapshot.
@@ -100,7 +103,14 @@ impl Store {
     /// Returns the tables in their order in exports and digests.
     #[inline]
     fn list_tables(&self) -> [&dyn StoreTable; TABLE_COUNT] {
-        [&self.keys, &self.requests, &self.fingerprints, &self.queues, &self.retained]
+        [
+            &self.keys,
+            &self.requests,
+            &self.fingerprints,
+            &self.queues,
+            &self.retained,
+            &self.read_timestamps,
+        ]
     }
 
     fn list_tables_mut(&mut self) -> [&mut dyn StoreTable; TABLE_COUNT] {
@@ -110,6 +120,7 @@ impl Store {
             &mut self.fingerprints,
             &mut self.queues,
             &mut self.retained,
+            &mut self.read_timestamps,
         ]
     }
 
@@ -209,6 +220,7 @@ impl Store {
         let mut fingerprints = self.fingerprints.split_at_keys(split_keys);
         let mut queues = self.queues.split_at_keys(split_keys);
         let mut retained = self.retained.split_at_keys(split_keys);
+        let mut read_timestamps = self.read_timestamps.split_at_keys(split_keys);
         let take_part = || {
             Some(Store {
                 keys: keys.next()?,
@@ -216,6 +228,7 @@ impl Store {
                 fingerprints: fingerprints.next()?,
                 queues: queues.next()?,
                 retained: retained.next()?,
+                read_timestamps: read_timestamps.next()?,
                 progress: self.progress,
                 restore_progress: self.restore_progress,
                 lost_records: self.lost_records.clone(),

@@ -7,6 +7,7 @@ use super::Store;
 use super::entry_table::StoredOutcome;
 use super::execution::IdCheck;
 use crate::codec::Reader;
+use crate::packed_map::Position;
 use crate::payload::{PartView, PayloadView};
 use crate::queue::{IdState, QueuedId};
 use crate::records::KeyRecord;
@@ -29,6 +30,34 @@ pub struct TransactionProgress {
 }
 
 impl Store {
+    /// Returns the timestamp of `key`, whose record is or belongs at `position`.
+    pub(super) fn find_timestamp(&self, position: Position, key: &[u8]) -> Option<Attempt> {
+        let floor = self.keys.purge_state.timestamp_floor;
+        (self.keys.find_stored_timestamp(position))
+            .or_else(|| self.read_timestamps.find_timestamp(key).max(floor))
+    }
+
+    /// Raises the timestamp of `key` to `attempt`, or returns the one that is not below it. A read creates no record for that.
+    fn raise_timestamp(
+        &mut self,
+        key: &[u8],
+        attempt: Attempt,
+        is_read: bool,
+        horizon_s: u32,
+    ) -> Result<(), Attempt> {
+        let position = self.keys.get_map().find_position(key);
+        let timestamp = self.find_timestamp(position, key);
+        if let Some(timestamp) = timestamp.filter(|&timestamp| timestamp >= attempt) {
+            return Err(timestamp);
+        }
+        if is_read && self.keys.get_record(position).is_none() {
+            self.read_timestamps.put_timestamp(key, attempt);
+        } else {
+            self.keys.set_timestamp(position, key, attempt, horizon_s);
+        }
+        Ok(())
+    }
+
     /// Admits `part`, or returns its rejection. The parts of a key are in ascending order, so no two wait for each other.
     fn admit_part(
         &mut self,
@@ -37,7 +66,9 @@ impl Store {
         sink: &mut dyn ApplySink,
     ) -> Option<CommandOutcome> {
         let attempt = part.attempt?;
-        if let Err(key_timestamp) = self.keys.raise_timestamp(part.key, attempt, horizon_s) {
+        if let Err(key_timestamp) =
+            self.raise_timestamp(part.key, attempt, part.id.is_none(), horizon_s)
+        {
             let header = PartHeader::from_part(part).expect("the part has an attempt").copy_keys();
             sink.push_queue_event(part.key, QueueEvent::Rejected { header, key_timestamp });
             return Some(CommandOutcome::Rejected { key_timestamp });
@@ -162,7 +193,7 @@ impl Store {
     ) {
         if let Some(fence) = settle.fence {
             // A higher timestamp fences the attempt too.
-            _ = self.keys.raise_timestamp(key, fence, horizon_s);
+            _ = self.raise_timestamp(key, fence, false, horizon_s);
         }
         let mut forgotten = SmallVec::from_slice(&settle.forgotten);
         forgotten.sort_unstable();

@@ -59,7 +59,7 @@ impl Store {
 
     /// Returns the highest attempt whose part `key` would reject.
     pub fn find_key_timestamp(&self, key: &[u8]) -> Option<Attempt> {
-        self.keys.find_timestamp(self.keys.get_map().find_position(key))
+        self.find_timestamp(self.keys.get_map().find_position(key), key)
     }
 
     /// Returns what `key` knows about its part of `attempt`.

@@ -79,4 +79,5 @@ pub(super) mod section_tags {
     pub const TRANSACTION_FIELDS: u8 = 8;
     /// It follows the fields.
     pub const RESTORE_PROGRESS: u8 = 9;
+    pub const READ_TIMESTAMPS: u8 = 10;
 }

@@ -133,6 +133,7 @@ proptest! {
     #[test]
     fn clones_exports_splits_digests_and_memory_use_cover_every_table(seed: u64) {
         let mut rng = SmallRng::seed_from_u64(seed);
-        (0..TABLE_COUNT).for_each(|index| check_table(index, &mut rng));
+        // The last table has no command keys. `tests/transactions/examples.rs` covers it.
+        (0..TABLE_COUNT - 1).for_each(|index| check_table(index, &mut rng));
     }
 }

@@ -160,6 +160,38 @@ fn fence_survives_a_purge_and_a_plain_write() {
 }
 
 #[test]
+fn read_of_an_absent_key_stores_no_data_and_rejects_lower_parts() {
+    let (mut store, key_timestamp) = (Store::new(0), create_attempt(5, 0));
+    let read = create_transaction("", [("a", Operation::Get), ("b", Operation::Get)]);
+    apply_item(&mut store, LogItem::Part(read.create_parts(key_timestamp).remove(0)));
+    assert_eq!(store.get_memory_use(), MemoryUse::default());
+    assert_eq!(store.find_key_timestamp(b"b"), None);
+
+    let load_export = |mut target: Store, source: &Store, since_s| {
+        source.clone().into_chunks(since_s).for_each(|chunk| target.load_chunk(&chunk).unwrap());
+        assert_eq!(target.compute_digest(), source.compute_digest());
+        target
+    };
+    let (mut merged, mut written) = (store.clone(), store.clone());
+    merged.merge_read_timestamps();
+    assert_eq!(merged.get_read_timestamp_bytes(), 0);
+    apply_operation(&mut written, "put", create_put(6, Condition::Always));
+    for mut copy in [
+        load_export(Store::new(0), &store, None),
+        load_export(Store::new(0), &store, Some(1001)),
+        load_export(store.clone(), &merged, Some(1001)),
+        store.split_at_keys(&["a".into()]).remove(1),
+        store,
+        merged,
+        written,
+    ] {
+        let rejection = CommandOutcome::Rejected { key_timestamp };
+        assert_eq!(apply_part(&mut copy, 4, create_add(1)), rejection);
+        assert!(matches!(apply_part(&mut copy, 6, create_add(1)), CommandOutcome::Queued(_)));
+    }
+}
+
+#[test]
 fn key_with_a_queue_refuses_a_restore_and_reports_no_queued_id_as_expired() {
     let mut store = Store::new(0);
     apply_part(&mut store, 1, create_add(1));

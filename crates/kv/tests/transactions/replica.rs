@@ -150,6 +150,7 @@ impl Replica {
         self.store
             .apply_command(&item.encode_payload(b"other"), time, &mut DiscardingSink)
             .unwrap();
+        self.store.merge_read_timestamps();
         self.store.purge_tombstones(floor_s - self.position as u32 % 8, floor_s);
     }
 

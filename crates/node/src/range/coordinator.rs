@@ -54,7 +54,8 @@ impl Range {
             .or_else(|| self.run_policy(context))
             .or_else(|| self.find_maintenance_switch(context))
             .or_else(|| self.find_retention_switch(context.get_time_us()))
-            .or_else(|| self.find_purge_switch(context));
+            .or_else(|| self.find_purge_switch(context))
+            .or_else(|| self.find_read_timestamp_switch(context.get_time_us()));
         if let Some(intent) = intent {
             self.start_switch(intent, context);
             return false;

@@ -229,6 +229,7 @@ fn assert_succession(epoch: &Epoch, successors: &[Epoch]) {
 /// Makes the changes that a closing with `transition` makes to `store`. They depend on nothing but the replicated state.
 fn apply_transition(store: &mut Store, transition: Option<Transition>, horizon_s: u32) {
     store.activate_expiry_changes(horizon_s);
+    store.merge_read_timestamps();
     match transition {
         Some(Transition::Verification) => store.activate_version_floor(),
         Some(Transition::Compaction) => {

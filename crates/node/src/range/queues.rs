@@ -8,10 +8,18 @@ use epochkv_kv::{ApplySink, Settle};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Range;
+use super::successors::Intent;
 use crate::Refusal;
 use crate::context::NodeContext;
+use crate::format::Transition;
 use crate::state_events::{StateEvents, UnsettledKey, ViewEvent, ViewInput};
 use crate::state_machine::{SETTLE_REQUEST_NUMBER, encode_settle};
+
+/// The size of a range's timestamps of absent keys from which it refuses to read further ones. Half of it causes a closing.
+const MAX_READ_TIMESTAMP_BYTES: u64 = 8 << 20;
+/// The size of those timestamps that causes a closing once the epoch is [`READ_TIMESTAMP_EPOCH_US`] old.
+const MIN_MERGED_READ_TIMESTAMP_BYTES: u64 = 64 << 10;
+const READ_TIMESTAMP_EPOCH_US: u64 = 60_000_000;
 
 /// Why a key makes no progress.
 #[derive(Clone, Debug)]
@@ -80,6 +88,27 @@ impl Range {
             return Err(Refusal::Overloaded);
         }
         Ok(())
+    }
+
+    /// Refuses a read part that may add to the timestamps of absent keys, while those have reached their limit.
+    pub fn check_read_timestamps(&self, key: &[u8]) -> Result<(), Refusal> {
+        let is_refused = self.data.durable.state.find_store().is_some_and(|store| {
+            store.get_read_timestamp_bytes() >= MAX_READ_TIMESTAMP_BYTES
+                && store.get(key).value.is_none()
+        });
+        if is_refused { Err(Refusal::Overloaded) } else { Ok(()) }
+    }
+
+    /// Returns the switch whose closing frees the timestamps of absent keys, if that is due.
+    pub(super) fn find_read_timestamp_switch(&self, now_us: u64) -> Option<Intent> {
+        let size = self.data.durable.state.find_store()?.get_read_timestamp_bytes();
+        let is_old = now_us >= self.data.supervision.opened_at_us + READ_TIMESTAMP_EPOCH_US;
+        let due_size =
+            if is_old { MIN_MERGED_READ_TIMESTAMP_BYTES } else { MAX_READ_TIMESTAMP_BYTES / 2 };
+        (size >= due_size).then(|| {
+            let reason = format!("the timestamps of absent keys take {size} bytes");
+            Intent::from_transition(Transition::Compaction, reason)
+        })
     }
 
     /// Orders `settle` on `key`. The replica must be voting.

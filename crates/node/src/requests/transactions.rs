@@ -172,12 +172,7 @@ impl RequestRouter {
             let is_admitted =
                 Admission::admits_write(range.replica.get_log(), context.get_settings());
             is_admitted.then_some(()).ok_or(Refusal::Overloaded)?;
-            // It stores only the tombstone of an absent key, which may use the reserve of a full node.
-            return refuse_if_exhausted(range, context).or_else(|refusal| {
-                let store = range.data.durable.state.find_store();
-                let is_present = store.is_some_and(|store| store.get(&part.key).value.is_some());
-                is_present.then_some(()).ok_or(refusal)
-            });
+            return range.check_read_timestamps(&part.key);
         }
         if part.operations.len() > 1 {
             refuse_if_exhausted(range, context)?;
