@@ -46,7 +46,8 @@ fn compute_content<'a>(
     state: KeyRecord<'a>,
 ) -> Result<Option<Content<'a>>, WriteStatus> {
     let current = state.lifetime.find_deadline();
-    let has_passed = |passed_ms| current.is_some_and(|deadline| deadline.unix_ms <= passed_ms);
+    // An earlier deadline is another write's, whose duration may still run.
+    let has_passed = |passed_ms| current.is_some_and(|deadline| deadline.unix_ms == passed_ms);
     Ok(Some(match operation {
         LifetimeOperation::GetLifetime => return Ok(None),
         LifetimeOperation::ConfirmHold { hold_id } => {
@@ -56,7 +57,9 @@ fn compute_content<'a>(
         LifetimeOperation::ExtendHold { hold_id, expiry } => {
             let current = check_hold_id(hold_id, state)?;
             let later = expiry.resolve_deadline(None).filter(|new| new.unix_ms > current.unix_ms);
-            (state.value, Lifetime::Hold(later.unwrap_or(current)))
+            // The deadline always changes, because an expiry in flight has not waited for this duration.
+            let next = Deadline { unix_ms: current.unix_ms + 1, ..current };
+            (state.value, Lifetime::Hold(later.unwrap_or(next)))
         }
         LifetimeOperation::ReturnHold { hold_id, value_hash, passed_ms } => {
             check_hold_id(hold_id, state)?;

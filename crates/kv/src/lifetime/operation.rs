@@ -83,12 +83,12 @@ pub enum LifetimeOperation {
         hold_id: Bytes,
         /// The hash of the hold whose units the transaction returns. With `None` it returns none, and cannot succeed.
         value_hash: Option<u64>,
-        /// For an expiry: a Unix time that has passed. A later deadline gives `ConditionFailed`.
+        /// For an expiry: the deadline that has passed. Another one gives `ConditionFailed`.
         passed_ms: Option<u64>,
     },
     /// Only from the node's timer: deletes a key that is no hold. It is idempotent, so a command stores no request record.
     Expire {
-        /// A Unix time that has passed. A later deadline, or none, gives `ConditionFailed`.
+        /// The deadline that has passed. Another one, or none, gives `ConditionFailed`.
         passed_ms: u64,
     },
 }

@@ -165,6 +165,7 @@ fn expiry_deletes_only_a_key_whose_deadline_has_passed() {
     let store = check_schedule(&[
         (create_put(Expiry::from_ttl_ms(500)), Applied, Some(1500)),
         (Expire { passed_ms: 1499 }.into(), ConditionFailed, Some(1500)),
+        (Expire { passed_ms: 1501 }.into(), ConditionFailed, Some(1500)),
         (set_expiry(Expiry::Never, ExpiryCondition::HasDeadline), Applied, None),
         (Expire { passed_ms: 1500 }.into(), ConditionFailed, None),
         (set_expiry(Expiry::from_ttl_ms(600), ExpiryCondition::Always), Applied, Some(1600)),
@@ -253,7 +254,8 @@ fn extension_outlasts_a_delayed_expiry_and_never_shortens() {
         (create_hold("h"), Applied, Some(1500)),
         (extend_hold("h", 900), Applied, Some(1900)),
         (return_hold("h", Some(1500)), ConditionFailed, Some(1900)),
-        (extend_hold("h", 100), Applied, Some(1900)),
+        (extend_hold("h", 100), Applied, Some(1901)),
+        (return_hold("h", Some(1900)), ConditionFailed, Some(1901)),
         (return_hold("h", None), Applied, None),
     ]);
 }

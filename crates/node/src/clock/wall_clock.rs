@@ -396,6 +396,11 @@ impl WallClock {
         Some((now_us / 1000).saturating_add_signed(self.agreed_offset_ms?))
     }
 
+    /// Like [`Self::get_agreed_ms`], without the delay of the readings as far as the own `wall_ms` shows it.
+    pub fn find_undelayed_ms(&self, wall_ms: u64, now_us: u64) -> Option<u64> {
+        Some(self.get_agreed_ms(now_us)?.max(wall_ms.min(self.find_majority_bound_ms(now_us)?)))
+    }
+
     /// Returns the time of a majority of the clocks, without a forward jump that has not settled.
     pub fn get_trusted_s(&self, now_us: u64) -> Option<u32> {
         self.convert_to_trusted_s(self.agreed_offset_ms?, now_us)

@@ -4,10 +4,12 @@
 //!
 //! | File | Job |
 //! |---|---|
+//! | `confirmations` | Asks the members of a range when the duration of a key ends |
 //! | `deadlines` | Converts the durations of a request into deadlines |
 //! | `holds` | Runs the steps of a client's request on a hold |
 //! | `timer` | Ends the keys and holds whose deadlines have passed |
 
+mod confirmations;
 mod deadlines;
 mod holds;
 mod timer;
@@ -24,7 +26,7 @@ const TIMER_TOKEN_FLAG: u64 = 1 << 63;
 #[derive(Debug, Default)]
 pub(crate) struct Expiry {
     pub holds: HoldRequests,
-    timer: ExpiryTimer,
+    pub timer: ExpiryTimer,
 }
 
 impl Expiry {

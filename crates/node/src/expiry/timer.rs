@@ -16,13 +16,15 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::TIMER_TOKEN_FLAG;
+use super::confirmations::Confirmations;
 use crate::context::NodeContext;
 use crate::range::RangeTable;
-use crate::range::find_current_time;
 use crate::requests::{Caller, InternalResponse};
 use crate::transactions::{NodeParts, Views};
 use crate::{Request, Response};
 
+/// How long before its deadline a key is selected. The round trip of its confirmation then does not delay its expiry.
+const LOOKAHEAD_MS: u64 = 300;
 /// The shortest time between two runs.
 const MIN_RUN_INTERVAL_US: u64 = 10_000;
 /// The time from the end of a sweep to the next one.
@@ -37,18 +39,19 @@ const REPETITION_DELAY_US: u64 = 500_000;
 const TURN_DURATION_MS: u64 = 5_000;
 
 #[derive(Debug, Default)]
-pub(super) struct ExpiryTimer {
+pub(crate) struct ExpiryTimer {
+    pub confirmations: Confirmations,
     /// The keys of the unanswered requests, by token.
     running: FxHashMap<u64, ExpiringKey>,
     /// The keys of the answered requests, each with the monotonic time from which it may expire again.
     answered: VecDeque<(u64, ExpiringKey)>,
-    /// The keys in `running` and `answered`.
+    /// The keys in `confirmations`, `running` and `answered`.
     started: FxHashSet<ExpiringKey>,
     last_token: u64,
     /// Where the last run has reached its limits, and a sweep continues. Keys that cannot expire must not keep the later ones from it.
     sweep_cursor: Option<(RangeId, ExpiringKey)>,
-    /// The Unix time of the last run.
-    passed_ms: u64,
+    /// The Unix time up to which the last run has selected deadlines.
+    horizon_ms: u64,
     last_run_us: u64,
     next_sweep_us: u64,
     /// `None` while no key has a deadline.
@@ -57,13 +60,11 @@ pub(super) struct ExpiryTimer {
 
 /// What one run may still do, and what it has selected.
 struct Run<'a> {
-    views: &'a Views,
-    context: &'a NodeContext,
     started: &'a mut FxHashSet<ExpiringKey>,
-    passed_ms: u64,
+    horizon_ms: u64,
     max_key_count: usize,
     entry_count: usize,
-    keys: Vec<(ExpiringKey, ReadResult)>,
+    keys: Vec<(RangeId, ExpiringKey)>,
 }
 
 impl ExpiryTimer {
@@ -72,10 +73,11 @@ impl ExpiryTimer {
     }
 
     pub fn start_due_expiries(&mut self, views: &Views, parts: &mut NodeParts) {
-        if let Some(now) = find_current_time(parts.context) {
-            parts.context.durations.remove_finished_measurements(now);
+        let (now_us, wall_ms) = (parts.context.get_time_us(), parts.context.get_wall_ms());
+        if let Some(unix_ms) = parts.context.get_wall_clock().find_undelayed_ms(wall_ms, now_us) {
+            parts.context.durations.remove_finished_measurements(now_us / 1000, unix_ms);
         }
-        let (now_us, clock) = (parts.context.get_time_us(), parts.context.get_wall_clock());
+        let clock = parts.context.get_wall_clock();
         while let Some((_, key)) = self.answered.pop_front_if(|(until_us, _)| *until_us <= now_us) {
             self.started.remove(&key);
             if self.started.is_empty() {
@@ -86,55 +88,62 @@ impl ExpiryTimer {
         self.next_run_us = None;
         let first_times_ms =
             [parts.ranges.find_first_deadline_ms(), views.find_first_deadline_ms()];
-        let Some(first_ms) = first_times_ms.into_iter().flatten().min() else { return };
+        let first_ms = first_times_ms.into_iter().flatten().min();
+        if first_ms.is_none() && self.confirmations.find_next_visit_us().is_none() {
+            return;
+        }
         let Some((passed_ms, id_time_ms)) =
             clock.get_trusted_ms(now_us).zip(clock.get_request_id_time_ms(now_us))
         else {
             return;
         };
-        if first_ms > passed_ms {
-            self.next_run_us =
-                Some(now_us.saturating_add((first_ms - passed_ms).saturating_mul(1000)));
-            return;
-        }
-        if now_us >= self.last_run_us + MIN_RUN_INTERVAL_US {
-            for (key, state) in self.select_keys(passed_ms, views, parts) {
-                self.start_expiry(key, &state, id_time_ms, parts);
+        let horizon_ms = passed_ms + LOOKAHEAD_MS;
+        if first_ms.is_some_and(|first_ms| first_ms <= horizon_ms)
+            && now_us >= self.last_run_us + MIN_RUN_INTERVAL_US
+        {
+            for (range, key) in self.select_keys(horizon_ms, views, parts) {
+                self.confirmations.add_key(range, key);
             }
-            (self.passed_ms, self.last_run_us) = (passed_ms, now_us);
+            (self.horizon_ms, self.last_run_us) = (horizon_ms, now_us);
         }
-        self.next_run_us = Some(self.last_run_us + MIN_RUN_INTERVAL_US);
+        for (key, state) in
+            self.confirmations.take_finished_keys(passed_ms, views, parts.ranges, parts.context)
+        {
+            match state {
+                Some(state) => self.start_expiry(key, &state, id_time_ms, parts),
+                None => self.answered.push_back((now_us + REPETITION_DELAY_US, key)),
+            }
+        }
+        let next_selection_us = first_ms.map(|first_ms| {
+            let delay_us = first_ms.saturating_sub(horizon_ms).saturating_mul(1000);
+            now_us.saturating_add(delay_us).max(self.last_run_us + MIN_RUN_INTERVAL_US)
+        });
+        self.next_run_us =
+            next_selection_us.into_iter().chain(self.confirmations.find_next_visit_us()).min();
     }
 
-    /// Returns the keys that this run expires, with their states.
+    /// Returns the keys with a deadline up to `horizon_ms` that this node must expire.
     fn select_keys(
         &mut self,
-        passed_ms: u64,
+        horizon_ms: u64,
         views: &Views,
         parts: &NodeParts,
-    ) -> Vec<(ExpiringKey, ReadResult)> {
+    ) -> Vec<(RangeId, ExpiringKey)> {
         let NodeParts { ranges, context, .. } = parts;
         // Expiries pass admission control, so they must leave most of the router's table to the clients.
         let max_running_count = context.get_settings().max_pending_requests.div_ceil(4);
-        let max_key_count =
-            max_running_count.saturating_sub(self.running.len()).min(MAX_RUN_REQUEST_COUNT);
+        let max_key_count = max_running_count
+            .saturating_sub(self.running.len() + self.confirmations.count_keys())
+            .min(MAX_RUN_REQUEST_COUNT);
         let started = &mut self.started;
-        let mut run = Run {
-            passed_ms,
-            views,
-            context,
-            started,
-            max_key_count,
-            entry_count: 0,
-            keys: Vec::new(),
-        };
+        let mut run = Run { horizon_ms, started, max_key_count, entry_count: 0, keys: Vec::new() };
         let cursor = self.sweep_cursor.take();
         let is_sweep = cursor.is_some() || context.get_time_us() >= self.next_sweep_us;
         if is_sweep {
             self.next_sweep_us = context.get_time_us() + SWEEP_INTERVAL_US;
         }
-        let start_ms = if is_sweep { 0 } else { self.passed_ms + 1 };
-        let mut ids = Vec::from_iter(ranges.iter_overdue_ranges(passed_ms));
+        let start_ms = if is_sweep { 0 } else { self.horizon_ms + 1 };
+        let mut ids = Vec::from_iter(ranges.iter_overdue_ranges(horizon_ms));
         let first_id = cursor.as_ref().map(|&(id, _)| id);
         ids.sort_unstable_by_key(|&id| (Some(id) < first_id, id));
         let first = ExpiringKey { deadline_ms: start_ms, key: Bytes::new() };
@@ -144,7 +153,7 @@ impl ExpiryTimer {
             for entry in replica
                 .store
                 .iter_expiring_keys(start)
-                .take_while(|entry| entry.deadline_ms <= passed_ms)
+                .take_while(|entry| entry.deadline_ms <= horizon_ms)
             {
                 if run.is_full() {
                     self.sweep_cursor = Some((replica.id, entry));
@@ -154,7 +163,7 @@ impl ExpiryTimer {
             }
         }
         for (id, entry) in views.iter_expiring_keys(start_ms) {
-            if entry.deadline_ms > passed_ms || run.is_full() {
+            if entry.deadline_ms > horizon_ms || run.is_full() {
                 break;
             }
             if let Some(replica) = Replica::find(id, ranges, context) {
@@ -226,24 +235,9 @@ impl Run<'_> {
     fn offer_key(&mut self, entry: ExpiringKey, replica: &Replica) {
         self.entry_count += 1;
         let turn = xxh3_64(&entry.key)
-            .wrapping_add((self.passed_ms - entry.deadline_ms) / TURN_DURATION_MS);
-        if turn % replica.member_count != replica.own_rank || self.started.contains(&entry) {
-            return;
-        }
-        let state = (self.views.find_cursor_state(replica.id, &entry.key))
-            .unwrap_or_else(|| replica.store.get(&entry.key));
-        let is_current = state
-            .lifetime
-            .find_deadline()
-            .is_some_and(|deadline| deadline.unix_ms == entry.deadline_ms);
-        let is_duration_running = |now| {
-            let hold = Hold::from_state(&state);
-            let hold_id = hold.as_ref().map(|(hold, _)| &hold.hold_id[..]);
-            self.context.durations.is_running(&entry.key, hold_id, entry.deadline_ms, now)
-        };
-        if is_current && !find_current_time(self.context).is_some_and(is_duration_running) {
-            self.started.insert(entry.clone());
-            self.keys.push((entry, state));
+            .wrapping_add((self.horizon_ms - entry.deadline_ms) / TURN_DURATION_MS);
+        if turn % replica.member_count == replica.own_rank && self.started.insert(entry.clone()) {
+            self.keys.push((replica.id, entry));
         }
     }
 }

@@ -402,6 +402,29 @@ pub(crate) enum PeerMessage<M = Message> {
     ExemptRecords,
     Transactions(TransactionBatch),
     MoveCheck(RangeId, MoveCheck),
+    Durations(DurationMessage),
+}
+
+/// Since cluster version 5. Lets a member find when the durations of keys end for the other members. `boot` is the asker's.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum DurationMessage {
+    Queries {
+        boot: BootId,
+        queries: Vec<DurationQuery>,
+    },
+    /// For the token of each query whose key has the deadline at the sender, how long its measurement still runs.
+    Answers {
+        boot: BootId,
+        remaining_ms: Vec<(u64, u64)>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DurationQuery {
+    pub token: u64,
+    pub range: RangeId,
+    pub key: Bytes,
+    pub deadline_ms: u64,
 }
 
 /// Since cluster version 5. Lets a sealer find a move of its range that every member has forgotten.

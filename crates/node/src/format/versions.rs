@@ -87,7 +87,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
                 request.get_min_version().max(ClusterVersion::V4)
             }
             Self::Transactions(_) => ClusterVersion::V5,
-            Self::MoveCheck(..) => ClusterVersion::V5,
+            Self::MoveCheck(..) | Self::Durations(_) => ClusterVersion::V5,
             Self::RejectFirstUse { .. } | Self::LostNodes(_) | Self::ExemptRecords => {
                 ClusterVersion::V4
             }

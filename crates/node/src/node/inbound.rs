@@ -280,6 +280,11 @@ impl Node {
                 nodes.into_iter().for_each(|node| self.declare_lost(node))
             }
             PeerMessage::MoveCheck(id, check) => self.handle_move_check(sender, id, check),
+            PeerMessage::Durations(message) => {
+                let Self { expiry, transactions, ranges, context, .. } = self;
+                let confirmations = &mut expiry.timer.confirmations;
+                confirmations.handle_message(sender, message, &transactions.views, ranges, context)
+            }
             PeerMessage::QueryHolding(id) => {
                 if let Some(range) = self.ranges.find(id) {
                     self.context.links.send_message(sender, &range.describe_holding());

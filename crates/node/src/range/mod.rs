@@ -47,7 +47,6 @@ use smallvec::SmallVec;
 
 pub(crate) use self::adjacent_epochs::{AdjacentEpochs, EpochInput, ReplayedClosings};
 use self::coordinator::CoordinatorState;
-pub(crate) use self::durations::find_current_time;
 pub(crate) use self::followers::{OutgoingStream, send_item};
 pub(crate) use self::full_members::{excludes_full_members, should_stop_following};
 pub(crate) use self::host::RangeHost;

@@ -15,8 +15,6 @@ use crate::clients::ClientEvent;
 use crate::simulation::{Event, Simulation};
 
 const TTL_MS: RangeInclusive<u64> = 100..=3_000;
-/// A node extrapolates the wall clocks of its peers with its monotonic clock, from readings up to this old.
-const MAX_READING_AGE_S: u64 = 5;
 
 /// By hold ID, the status that names the first known ending.
 #[derive(Default)]
@@ -154,8 +152,7 @@ impl Simulation {
             return 0;
         }
         let fast_clock_us = ttl_us * 1_000_000 / (1_000_000 + self.scenario.max_drift_ppm);
-        let drift_us = MAX_READING_AGE_S * self.scenario.max_drift_ppm;
-        let wall_error_us = 1_000 * self.scenario.max_skew_ms + drift_us;
+        let wall_error_us = 1_000 * self.scenario.max_skew_ms;
         // The node that sets the deadline may be behind, and the one that expires it ahead.
         fast_clock_us.min(ttl_us.saturating_sub(2 * wall_error_us))
     }

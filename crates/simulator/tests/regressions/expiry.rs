@@ -204,7 +204,9 @@ fn delayed_expiry_leaves_an_extended_hold() {
             state.value.as_deref().and_then(parse_counter),
             Some(CAPACITY - 2 * extended_count as i64)
         );
-        assert_change_time(&report, Some(CAPACITY), 15_990..17_000);
+        // Behind the leader every replica gets the extensions late, which it cannot tell from a pause of their origin.
+        let leader_delay_ms = if stalled_node == 1 { 500 } else { 0 };
+        assert_change_time(&report, Some(CAPACITY), 15_990..17_000 + leader_delay_ms);
         ineffective_count += report.load_counters.get_count("expiry_without_effect");
     }
     assert_ne!(ineffective_count, 0);
@@ -249,6 +251,21 @@ fn pause_of_draining_delays_no_expiry() {
     let report = run_script(PinnedProtocol::Timestamp, &script);
     assert_change_time(&report, Some(CAPACITY), 7_000..7_500);
     assert_eq!(report.load_counters.get_count("expiry_without_effect"), 0);
+}
+
+/// Node 2 appends the holds 3 s late without a pause, and is responsible for the expiry of some.
+#[test]
+fn replica_behind_slow_links_extends_no_hold() {
+    let holds = (0..16).flat_map(|index| create_hold(CREATION_MS, index, 10_000));
+    let delays = [1, 3, 4, 5].into_iter().flat_map(|node| {
+        let set_delay = |time_ms, delay_us| {
+            create_script(time_ms, Action::DelayLink(NodeId(node), NodeId(2), delay_us))
+        };
+        [set_delay(CREATION_MS - 1, 3_000_000), set_delay(CREATION_MS + 1_000, 0)].concat()
+    });
+    let script = [holds.collect(), delays.collect(), poll_key("leg/1", 9_000..22_000)];
+    let report = run_script(pin_leader_to_node_1(), &script);
+    assert_change_time(&report, Some(CAPACITY), 15_000..16_000);
 }
 
 #[test]
@@ -417,6 +434,43 @@ fn stop_of_both_clocks_shortens_no_deadline() {
             ];
             let report = run_script(protocol.clone(), &script);
             assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+        }
+    }
+}
+
+#[test]
+fn short_stop_of_both_clocks_shortens_no_deadline() {
+    for protocol in PROTOCOLS {
+        for stop_ms in [300, 450, 600, 800] {
+            let put_ms = RESUME_MS + 1;
+            let script = [
+                pause_machine(stop_ms),
+                send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
+                poll_key("lock", put_ms + 8_000..put_ms + 13_000),
+            ];
+            let report = run_script(protocol.clone(), &script);
+            assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+        }
+    }
+}
+
+/// The paused node and node 2 have no measurements, and each is responsible for the expiry of some holds.
+#[test]
+fn stop_of_both_clocks_shortens_no_hold_although_a_minority_restarts() {
+    for protocol in PROTOCOLS {
+        let holds = (0..16).flat_map(|index| create_hold(RESUME_MS + 1, index, 10_000));
+        let script = [
+            pause_machine(8_000),
+            holds.collect(),
+            inject_fault(RESUME_MS + 1_500, &[2], NodeFault::PowerLoss, 300),
+            poll_key("leg/1", RESUME_MS + 4_000..RESUME_MS + 9_700),
+        ];
+        let report = run_script(protocol, &script);
+        let reads = list_reads(&report);
+        assert!(reads.len() > 40, "only {} reads were answered", reads.len());
+        for (time_ms, state) in reads {
+            let counter = state.value.as_deref().and_then(parse_counter);
+            assert_eq!(counter, Some(CAPACITY - 32), "Response at {time_ms} ms");
         }
     }
 }

@@ -1,0 +1,37 @@
+# A majority confirms a duration
+
+[The review of bookings](review-of-bookings.md#the-early-deadline) left a wrong answer. A node whose machine was suspended with both clocks sets early deadlines for about a second.
+Each replica measured the duration, but ignored an excess under 500 ms, and one replica without a measurement could expire the key alone.
+
+## Options
+
+All but the last were judged by reasoning.
+
+| Option | Why not |
+|---|---|
+| The origin probes another machine before it sets a deadline | 86 to 115 ms more for every such write where a region has one node. It fails if both machines are suspended. |
+| It probes a majority | Complete, but holds and locks take two round trips. |
+| The origin checks after the write's own round trip, and logs a correction | A retry through another node is acknowledged without the check. The correction changes the version. |
+| A late replica logs a correction | One partitioned replica would extend everyone's keys, and a late cluster would get more writes. |
+| The append time is stored with the key | A replica that was suspended too stores an early time, so the expiry still needs a majority. It is replica-local state in chunks and digests. |
+| Each node announces its first running measurement | A suspension of an hour would stop all expiries of those nodes for an hour. |
+| **The expiring member asks for each key, and waits for a majority's measurements** | Chosen |
+
+The query leaves 300 ms before the deadline, so it adds nothing to the expiry's delay. The 500 ms became 50 ms, and now delay the expiry instead of being ignored.
+The rule that a replica which catches up takes no measurement is gone, and so is the known issue that one late replica delays a key by up to 5 s.
+
+Two races showed up while writing it. An expiry in flight applied to any earlier deadline, so also to a newer, early one; it now needs the exact deadline. An early extension left the deadline
+unchanged, so an expiry in flight still applied; it now moves the deadline by 1 ms.
+
+## What remains
+
+A majority without measurements has the memory and the files of one whose measurements ended in time. The remaining minority looks like replicas that got the write late.
+The suspended origin could know better, but it need not be a replica, or alive. That case is now in the fault model. The suspended node itself usually catches up by a copy, so it counts as one of the minority:
+my first test restarted two further nodes, and failed.
+
+## Changed tests
+
+- `delayed_expiry_leaves_an_extended_hold` delays the links to one node by 500 ms and stalls its disk. When that node is the leader, every replica gets the extension late, and the hold now ends at 17,225 ms, against a limit of 17,000.
+  The old code met the limit only by ignoring 500 ms, which was the bug. **The limit for that one case is now 17,500.** The other three cases and the lower limit are unchanged.
+- `extension_outlasts_a_delayed_expiry_and_never_shortens` expects 1,901 instead of 1,900, and has a further step.
+- The simulator's check for early expiry no longer deducts 5 s of drift, which undoes a loosening. Seeds 0 to 900 of `holds` pass.
