@@ -6,6 +6,7 @@ use epochkv_consensus::{Closing, EpochLog, EpochNumber, Frontier, KeyInterval, R
 use epochkv_storage::{SnapshotHeader, StorageError};
 
 use crate::StateDigest;
+use crate::durability::Increment;
 use crate::encoding::{encode_into, encode_value};
 use crate::format::{SnapshotChunk, SnapshotParts};
 use crate::state_machine::StateMachine;
@@ -31,6 +32,22 @@ impl FileContent {
     }
 }
 
+/// Brings the snapshot file of range `id` up to date.
+pub(crate) struct FileUpdate {
+    pub id: RangeId,
+    /// It replaces the file, unless the worker appends `increment`.
+    pub content: FileContent,
+    pub increment: Option<Increment>,
+}
+
+/// The result of the [`FileUpdate`]s of one job.
+#[derive(Debug)]
+pub(crate) struct WrittenFiles {
+    pub header: SnapshotHeader,
+    /// The ranges whose file got an increment. The other files were replaced.
+    pub appended_ids: Vec<RangeId>,
+}
+
 /// An unusable replica with commands that the image of the same epoch, which is to replace it, lacks.
 pub(crate) struct ReplacedReplica {
     pub own: (StateMachine, EpochLog),
@@ -49,7 +66,7 @@ pub(crate) struct RemnantExtent {
 pub(crate) enum JobKind {
     Write {
         header: SnapshotHeader,
-        files: Vec<(RangeId, FileContent)>,
+        files: Vec<FileUpdate>,
         bytes_per_s: u64,
     },
     /// Verifies at least the first of these files.
@@ -77,7 +94,7 @@ pub(crate) struct VerifiedFiles {
 
 #[derive(Debug)]
 pub(crate) enum JobOutcome {
-    Written(Vec<RangeId>, Result<SnapshotHeader, StorageError>),
+    Written(Vec<RangeId>, Result<WrittenFiles, StorageError>),
     Verified(VerifiedFiles),
     SetAsideFilesRemoved(Result<(), StorageError>),
     /// The remnant of a replica whose log had this end.

@@ -11,6 +11,7 @@ mod header;
 mod log;
 mod marker;
 mod set_aside;
+mod snapshot_sections;
 mod snapshots;
 
 pub use atomic_file::{replace_file, replace_file_with_mode};
@@ -28,7 +29,7 @@ pub use set_aside::{
     group_set_aside_files, list_set_aside_files, list_set_aside_snapshots, remove_set_aside_files,
     set_aside_log, set_aside_snapshots,
 };
-pub use snapshots::{SnapshotChunks, SnapshotHeader, Snapshots};
+pub use snapshots::{AppendPoint, SnapshotChunks, SnapshotHeader, Snapshots};
 
 /// The syncs of one batch of the log: that of its frames, and then that of the synced position.
 pub const SYNCS_PER_BATCH: u64 = 2;

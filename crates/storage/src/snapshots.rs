@@ -1,4 +1,4 @@
-//! Snapshot files: a header, checksummed chunks and an end record.
+//! Snapshot files: a header, checksummed chunks and an end record. Increments with the same records may follow.
 //!
 //! A record is a size, a checksum and the chunk. Each checksum continues the one before it, so a
 //! missing, repeated or foreign chunk is detected.
@@ -8,7 +8,8 @@ use bytes::{Buf, BufMut};
 use crate::StorageError;
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem, pad_to_sector};
-use crate::header::{HEADER_SIZE, encode_header, read_header};
+use crate::header::{encode_header, read_header};
+use crate::snapshot_sections::{Section, SectionChain, has_trailers};
 
 const MAGIC: &[u8; 8] = b"EPOCHSNP";
 const NAME_SUFFIX: &str = ".snapshot";
@@ -67,6 +68,27 @@ pub struct SnapshotHeader {
     pub cluster_version: u8,
 }
 
+/// The end of a snapshot file, at which [`Snapshots::append`] can add an increment.
+#[derive(Clone, Copy, Debug)]
+pub struct AppendPoint {
+    id: u64,
+    file_size: u64,
+    base_salt: u64,
+    last_salt: u64,
+}
+
+impl AppendPoint {
+    /// Returns the size of the file in bytes.
+    pub fn get_file_size(&self) -> u64 {
+        self.file_size
+    }
+
+    /// Returns a random number that changes only when the file is replaced.
+    pub fn get_base_salt(&self) -> u64 {
+        self.base_salt
+    }
+}
+
 /// The snapshot files of a data directory, at most one per ID. Only one instance may write.
 pub struct Snapshots<F> {
     file_system: F,
@@ -118,9 +140,10 @@ impl<F: FileSystem> Snapshots<F> {
         &self,
         name: &str,
         id: u64,
-        SnapshotHeader { position, node, boot, cluster_id, cluster_version }: SnapshotHeader,
+        header: SnapshotHeader,
         chunks: impl IntoIterator<Item = Vec<u8>>,
     ) -> Result<()> {
+        let SnapshotHeader { position, node, boot, cluster_id, cluster_version } = header;
         self.file_system.remove_file(name)?;
         let salt = self.file_system.generate_salt();
         let versioned_node = u64::from(cluster_version) << 32 | u64::from(node);
@@ -132,10 +155,73 @@ impl<F: FileSystem> Snapshots<F> {
             offset: 0,
             synced_offset: 0,
         };
-        for chunk in chunks {
-            writer.write_record(chunk.len() as u64, &chunk)?;
+        writer.write_records(chunks)?;
+        if has_trailers(header) {
+            Section::new_base(header, salt).append_trailer::<F>(salt, &mut writer.buffer);
         }
-        writer.finish_file()
+        writer.flush_buffer().map(drop)
+    }
+
+    /// Returns the end of the snapshot `id`, if it has the `expected` header and can take an increment with `header`.
+    /// Otherwise, also if it is unreadable, the file must be replaced.
+    pub fn find_append_point(
+        &self,
+        id: u64,
+        expected: SnapshotHeader,
+        header: SnapshotHeader,
+    ) -> Option<AppendPoint> {
+        let (actual, SnapshotChunks { chain, file_size, .. }) = self.read(id).ok()?;
+        // A trailer stores no other field.
+        let continued = SnapshotHeader { position: header.position, boot: header.boot, ..actual };
+        let is_appendable = chain.ends_file && file_size % F::SECTOR_SIZE as u64 == 0;
+        (is_appendable && actual == expected && header == continued).then(|| AppendPoint {
+            id,
+            file_size,
+            base_salt: chain.sections[0].salt,
+            last_salt: chain.get_last().salt,
+        })
+    }
+
+    /// Durably appends each of `increments`, which are pairs of a file's end and chunks. The files then have `header`.
+    ///
+    /// After an error or a crash, each file has either its previous chunks and header, or also the complete increment.
+    pub fn append<C: IntoIterator<Item = Vec<u8>>>(
+        &mut self,
+        header: SnapshotHeader,
+        increments: impl IntoIterator<Item = (AppendPoint, C)>,
+    ) -> Result<()> {
+        let mut trailers = Vec::new();
+        for (AppendPoint { id, file_size, base_salt, last_salt }, chunks) in increments {
+            let salt = self.file_system.generate_salt();
+            let mut writer = SnapshotWriter::<F> {
+                file: self.open_for_writing(id)?,
+                buffer: Vec::new(),
+                checksum: salt as u32,
+                offset: file_size,
+                synced_offset: file_size,
+            };
+            writer.write_records(chunks)?;
+            let mut trailer = Vec::new();
+            Section { header, start_offset: file_size, salt, previous_salt: last_salt }
+                .append_trailer::<F>(base_salt, &mut trailer);
+            trailers.push((id, writer.flush_buffer()?, trailer));
+        }
+        let ids: Vec<_> = trailers.iter().map(|&(id, ..)| id).collect();
+        // A trailer declares that the records before it are durable.
+        self.sync_files(ids.iter().copied())?;
+        for (id, offset, trailer) in trailers {
+            self.open_for_writing(id)?.write_at(offset, &trailer)?;
+        }
+        self.sync_files(ids)
+    }
+
+    /// Syncs the snapshots `ids`. A process that was killed in [`Self::append`] may have left an unsynced trailer.
+    pub fn sync_files(&self, ids: impl IntoIterator<Item = u64>) -> Result<()> {
+        ids.into_iter().try_for_each(|id| self.open_for_writing(id)?.sync_data())
+    }
+
+    fn open_for_writing(&self, id: u64) -> Result<F::File> {
+        self.file_system.open_file(&self.format_name(id), Caching::Direct)
     }
 
     /// Syncs the temporary files, one open file at a time, and gives them their names.
@@ -165,7 +251,7 @@ impl<F: FileSystem> Snapshots<F> {
         Ok(ids)
     }
 
-    /// Returns the header and the chunks of the snapshot `id`.
+    /// Returns the header of the last section of the snapshot `id`, and the chunks of all sections.
     pub fn read(&self, id: u64) -> Result<(SnapshotHeader, SnapshotChunks<F>)> {
         Self::read_file(self.file_system.open_file(&self.format_name(id), Caching::Buffered)?, id)
     }
@@ -183,15 +269,20 @@ impl<F: FileSystem> Snapshots<F> {
         else {
             return Err(StorageError::from_damage(file.get_name(), "invalid header"));
         };
+        let (node, cluster_version) = (versioned_node as u32, (versioned_node >> 32) as u8);
+        let base_header = SnapshotHeader { position, node, boot, cluster_id, cluster_version };
+        let chain = SectionChain::read::<F>(&file, Section::new_base(base_header, salt))?;
+        let header = chain.get_last().header;
         let chunks = SnapshotChunks {
             file_size: file.get_size()?,
             file,
-            checksums: [salt as u32; 2],
-            offset: Some(HEADER_SIZE as u64),
+            unread_sections: 0..chain.sections.len(),
+            chain,
+            checksums: [0; 2],
+            offset: None,
             follows_damage: false,
         };
-        let (node, cluster_version) = (versioned_node as u32, (versioned_node >> 32) as u8);
-        Ok((SnapshotHeader { position, node, boot, cluster_id, cluster_version }, chunks))
+        Ok((header, chunks))
     }
 
     /// Reads the snapshot `id` from the device, and returns its size if it is intact and has the `expected` header.
@@ -236,26 +327,49 @@ impl<F: FileSystem> SnapshotWriter<F> {
         Ok(())
     }
 
-    fn finish_file(mut self) -> Result<()> {
-        self.write_record(END_SIZE, &[])?;
+    /// Writes the records of `chunks` and the end record.
+    fn write_records(&mut self, chunks: impl IntoIterator<Item = Vec<u8>>) -> Result<()> {
+        for chunk in chunks {
+            self.write_record(chunk.len() as u64, &chunk)?;
+        }
+        self.write_record(END_SIZE, &[])
+    }
+
+    /// Writes the remaining bytes as whole sectors, and returns the offset after them.
+    fn flush_buffer(mut self) -> Result<u64> {
         pad_to_sector::<F>(&mut self.buffer);
-        self.file.write_at(self.offset, &self.buffer)
+        self.file.write_at(self.offset, &self.buffer)?;
+        Ok(self.offset + self.buffer.len() as u64)
     }
 }
 
 /// The chunks of a snapshot, each verified before it is returned. An error stands for one or more lost chunks.
-/// The iteration continues after a single damaged chunk, and ends after any other error.
+/// The iteration continues after a single damaged chunk, and with the next section after any other error.
 pub struct SnapshotChunks<F: FileSystem> {
     file: F::File,
     file_size: u64,
+    chain: SectionChain,
+    /// The indexes of the sections that follow the current one.
+    unread_sections: std::ops::Range<usize>,
     /// The previous record's stored and computed checksums. If they differ, either can be the damaged one.
     checksums: [u32; 2],
-    /// The offset of the next record; `None` after the end.
+    /// The offset of the next record; `None` between sections.
     offset: Option<u64>,
     follows_damage: bool,
 }
 
 impl<F: FileSystem> SnapshotChunks<F> {
+    /// Returns the count of the increments, whose sections follow that of the base.
+    pub fn get_increment_count(&self) -> usize {
+        self.chain.sections.len() - 1
+    }
+
+    /// Limits the iteration to the section at `index`, from its start, and returns its header. The base has index 0.
+    pub fn select_section(&mut self, index: usize) -> SnapshotHeader {
+        (self.unread_sections, self.offset) = (index..index + 1, None);
+        self.chain.sections[index].header
+    }
+
     fn read_bytes(&self, offset: u64, size: u64) -> Result<Vec<u8>> {
         if size > self.file_size - offset {
             let reason = format!("{size} bytes at offset {offset} exceed the file");
@@ -292,7 +406,15 @@ impl<F: FileSystem> Iterator for SnapshotChunks<F> {
     type Item = Result<Vec<u8>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let offset = self.offset.take()?;
-        self.read_record(offset).transpose()
+        loop {
+            if let Some(offset) = self.offset.take()
+                && let Some(chunk) = self.read_record(offset).transpose()
+            {
+                return Some(chunk);
+            }
+            let section = self.chain.sections[self.unread_sections.next()?];
+            self.checksums = [section.salt as u32; 2];
+            (self.offset, self.follows_damage) = (Some(section.start_offset), false);
+        }
     }
 }

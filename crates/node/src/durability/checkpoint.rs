@@ -1,6 +1,6 @@
-//! Keeps the snapshot files: rewrites them so that the write-ahead log can be truncated, and verifies them.
+//! Keeps the snapshot files: updates them so that the write-ahead log can be truncated, and verifies them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::{BootId, LogPosition, RangeId};
 use epochkv_kv::MemoryUse;
@@ -13,7 +13,7 @@ use super::verification::VerificationCursor;
 use crate::Job;
 use crate::context::NodeContext;
 use crate::format::LogRecord;
-use crate::job::{JobKind, VerifiedFiles};
+use crate::job::{JobKind, VerifiedFiles, WrittenFiles};
 use crate::range::RangeTable;
 
 /// The slowest that snapshots are written, and the longest that one job may take, since other jobs wait behind it.
@@ -49,6 +49,10 @@ impl Checkpoint {
 #[derive(Debug, Default)]
 pub(crate) struct Checkpointer {
     files: BTreeMap<RangeId, SnapshotHeader>,
+    /// The ranges whose file has increments, so that its replacement may free disk space.
+    appended_ids: BTreeSet<RangeId>,
+    /// Increments only take disk space that the node does not need otherwise.
+    has_spare_disk_space: bool,
     checkpoint: Option<Checkpoint>,
     trigger: CheckpointTrigger,
     /// The last truncation takes effect only with another batch, which a node with a full disk must not wait for.
@@ -78,23 +82,35 @@ fn invalidate_file(id: RangeId, ranges: &mut RangeTable) {
         removed.dirty_since = Some(LogPosition(0));
     } else if let Some(range) = ranges.find_mut(id) {
         range.data.dirty_since = Some(LogPosition(0));
+        range.data.file_horizon_floor_s = None;
     }
 }
 
 impl Checkpointer {
-    pub(super) fn new(files: BTreeMap<RangeId, SnapshotHeader>) -> Self {
-        Self { files, ..Self::default() }
+    pub(super) fn new(
+        files: BTreeMap<RangeId, SnapshotHeader>,
+        appended_ids: BTreeSet<RangeId>,
+    ) -> Self {
+        Self { files, appended_ids, ..Self::default() }
     }
 
     /// Runs at each tick. Starts a checkpoint if one is due for replicas that hold `memory`, and otherwise continues the
     /// verification.
-    pub fn handle_tick(&mut self, memory: MemoryUse, context: &mut NodeContext) {
+    pub fn handle_tick(
+        &mut self,
+        memory: MemoryUse,
+        ranges: &mut RangeTable,
+        context: &mut NodeContext,
+    ) {
         if std::mem::take(&mut self.needs_batch) {
             context.log_metadata();
         }
         let is_disk_full = context.get_capacity().is_disk_full();
         let max_log_bytes = context.get_settings().max_log_bytes;
         self.trigger.record_state(memory, is_disk_full, max_log_bytes);
+        // The disk has room for a log of `max_log_bytes` more, and for its increments.
+        self.has_spare_disk_space = context.get_capacity().get_disk_limit_bytes()
+            >= memory.stored_bytes.saturating_add(max_log_bytes);
         let (data_bytes, limit_bytes) =
             (memory.stored_bytes, self.trigger.get_limit_bytes(context.get_own_id()));
         let (now_us, total_bytes) = (context.get_time_us(), context.log.get_total_bytes());
@@ -111,6 +127,9 @@ impl Checkpointer {
                 .trigger
                 .take_due_checkpoint(context.log.get_retained_bytes(), context.get_own_id())
         {
+            if !self.has_spare_disk_space {
+                self.appended_ids.iter().for_each(|&id| invalidate_file(id, ranges));
+            }
             self.checkpoint = Some(Checkpoint::new(context));
         }
         if !self.has_job {
@@ -184,8 +203,10 @@ impl Checkpointer {
         context: &mut NodeContext,
     ) {
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.has_job) else { return };
+        let find_appendable_header =
+            |id| self.files.get(&id).copied().filter(|_| self.has_spare_disk_space);
         let Some(FileGroup { files, total_bytes }) =
-            checkpoint.pending_files.take_group(ranges, is_installing)
+            checkpoint.pending_files.take_group(ranges, is_installing, find_appendable_header)
         else {
             return;
         };
@@ -208,14 +229,20 @@ impl Checkpointer {
     pub fn handle_written_files(
         &mut self,
         ids: Vec<RangeId>,
-        result: Result<SnapshotHeader, StorageError>,
+        result: Result<WrittenFiles, StorageError>,
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) {
         self.has_job = false;
         match result {
-            Ok(header) => {
+            Ok(WrittenFiles { header, appended_ids }) => {
                 for id in ids {
+                    if appended_ids.contains(&id) {
+                        self.appended_ids.insert(id);
+                        context.count_event("snapshot_increment");
+                    } else {
+                        self.appended_ids.remove(&id);
+                    }
                     self.files.insert(id, header);
                     context.record_snapshot_file(id, LogPosition(header.position));
                 }

@@ -11,7 +11,7 @@ use super::position_files::PositionRecorder;
 use super::salvage::SalvagedRange;
 use super::trust::LogMarker;
 use super::verification;
-use crate::job::{FileContent, JobKind, JobOutcome, VerifiedFiles};
+use crate::job::{FileContent, FileUpdate, JobKind, JobOutcome, VerifiedFiles, WrittenFiles};
 use crate::range::{Range, RemovedRange, SnapshotTarget};
 use crate::{Batch, Job, JobResult, StateDigest, SyncedBatch};
 
@@ -49,12 +49,37 @@ impl<F: FileSystem> Storage<F> {
 
 impl FileContent {
     pub(super) fn from_replica(range: &Range) -> Self {
-        Self::Replica(range.export_snapshot(SnapshotTarget::Disk))
+        Self::Replica(range.export_snapshot(SnapshotTarget::Disk { since_s: None }))
     }
 
     pub(super) fn from_removed(removed: &RemovedRange) -> Self {
         Self::RemovedRange { epoch_number: removed.epoch_number, split: removed.split.clone() }
     }
+}
+
+/// Makes `files` durable with `header`, and calls `pause` before each chunk is written.
+pub(super) fn write_files<F: FileSystem>(
+    data: &F,
+    header: SnapshotHeader,
+    files: Vec<FileUpdate>,
+    pause: &impl Fn(&Vec<u8>),
+) -> Result<WrittenFiles, StorageError> {
+    let mut snapshots = Snapshots::new(data.clone());
+    let (mut increments, mut appended_ids, mut replacements) = (Vec::new(), Vec::new(), Vec::new());
+    for FileUpdate { id, content, increment } in files {
+        match increment.and_then(|increment| increment.prepare_append(&snapshots, id.0, header)) {
+            Some((point, chunks)) => {
+                increments.push((point, chunks.into_iter().inspect(pause)));
+                appended_ids.push(id);
+            }
+            None => replacements.push((id.0, content.into_chunks().inspect(pause))),
+        }
+    }
+    snapshots.append(header, increments)?;
+    if !replacements.is_empty() {
+        snapshots.write(header, replacements)?;
+    }
+    Ok(WrittenFiles { header, appended_ids })
 }
 
 /// Writes and verifies snapshots and computes digests, away from the core's thread.
@@ -68,7 +93,7 @@ impl<F: FileSystem> SnapshotWorker<F> {
     pub fn run(&mut self, Job(kind): Job, sleep: impl Fn(Duration)) -> JobResult {
         JobResult(match kind {
             JobKind::Write { header, files, bytes_per_s } => {
-                let ids = files.iter().map(|&(id, _)| id).collect();
+                let ids = files.iter().map(|file| file.id).collect();
                 let unpaced_bytes = Cell::new(0);
                 let pause = |chunk: &Vec<u8>| {
                     unpaced_bytes.set(unpaced_bytes.get() + chunk.len());
@@ -78,11 +103,7 @@ impl<F: FileSystem> SnapshotWorker<F> {
                         ));
                     }
                 };
-                let files = files
-                    .into_iter()
-                    .map(|(id, content)| (id.0, content.into_chunks().inspect(pause)));
-                let result = Snapshots::new(self.data.clone()).write(header, files);
-                JobOutcome::Written(ids, result.map(|()| header))
+                JobOutcome::Written(ids, write_files(&self.data, header, files, &pause))
             }
             JobKind::Verify(files) => JobOutcome::Verified(self.verify_files(files)),
             JobKind::RemoveSetAsideFiles => JobOutcome::SetAsideFilesRemoved(

@@ -5,8 +5,10 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{EpochNumber, LogPosition, RangeId};
+use epochkv_storage::SnapshotHeader;
 
-use crate::job::FileContent;
+use super::Increment;
+use crate::job::{FileContent, FileUpdate};
 use crate::range::{Range, RangeTable};
 
 /// Small files share a group and its syncs, up to this count and until they reach this size. The disk holds the old and
@@ -31,7 +33,7 @@ struct PendingFile {
 /// Files that are published together, in any order.
 #[derive(Default)]
 pub(super) struct FileGroup {
-    pub files: Vec<(RangeId, FileContent)>,
+    pub files: Vec<FileUpdate>,
     /// The approximate size of the files.
     pub total_bytes: u64,
 }
@@ -83,16 +85,19 @@ impl FileQueue {
     }
 
     /// Returns the next files, unless none is left, and marks their ranges as clean. The previous group must be durable.
-    /// A range that `is_installing` is left out.
+    /// A range that `is_installing` is left out. `find_appendable_header` gives the header of a file that may get an increment.
     pub fn take_group(
         &mut self,
         ranges: &mut RangeTable,
         is_installing: impl Fn(RangeId) -> bool,
+        find_appendable_header: impl Fn(RangeId) -> Option<SnapshotHeader>,
     ) -> Option<FileGroup> {
         let mut group = FileGroup::default();
         while group.files.is_empty() && !self.is_empty() {
             match self.replaceable_files.is_empty() {
-                true => self.add_replicas(&mut group, ranges, &is_installing),
+                true => {
+                    self.add_replicas(&mut group, ranges, &is_installing, &find_appendable_header)
+                }
                 false => self.add_removed_ranges(&mut group, ranges, &is_installing),
             }
         }
@@ -104,6 +109,7 @@ impl FileQueue {
         group: &mut FileGroup,
         ranges: &mut RangeTable,
         is_installing: impl Fn(RangeId) -> bool,
+        find_appendable_header: impl Fn(RangeId) -> Option<SnapshotHeader>,
     ) {
         while let Some(PendingFile { id, kind, start }) = self.pending_files.pop_if(|file| {
             matches!(file.kind, FileKind::RemovedRange(_))
@@ -118,8 +124,13 @@ impl FileQueue {
             } else if let Some(range) = ranges.find_mut(id).filter(|_| !is_installing(id))
                 && range.data.dirty_since.take_if(|first| *first < self.target).is_some()
             {
-                group.files.push((id, FileContent::from_replica(range)));
-                group.total_bytes += estimate_file_bytes(range);
+                let replica_bytes = estimate_file_bytes(range);
+                let increment = find_appendable_header(id)
+                    .and_then(|header| Increment::from_replica(range, header, replica_bytes));
+                let content = FileContent::from_replica(range);
+                group.files.push(FileUpdate { id, content, increment });
+                group.total_bytes += replica_bytes;
+                range.record_file_state();
             } else {
                 self.skipped_start = Some(start);
             }
@@ -140,7 +151,8 @@ impl FileQueue {
                 && removed.epoch_number == epoch_number
                 && removed.dirty_since.take().is_some()
             {
-                group.files.push((id, FileContent::from_removed(removed)));
+                let content = FileContent::from_removed(removed);
+                group.files.push(FileUpdate { id, content, increment: None });
             }
         }
     }

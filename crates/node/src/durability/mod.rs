@@ -1,7 +1,8 @@
 //! What a node writes to disk, and how it starts from that.
 //!
 //! One write-ahead log holds the records of all ranges, one batch per flush. Each range also has a snapshot file, which
-//! covers the batches up to its position. A checkpoint rewrites the files that need old batches, and then truncates.
+//! covers the batches up to its position. A checkpoint extends or replaces the files that need old batches, and then
+//! truncates.
 
 mod checkpoint;
 mod checkpoint_trigger;
@@ -9,7 +10,7 @@ mod deferred_records;
 mod digests;
 mod disk;
 mod file_queue;
-
+mod increments;
 mod log_summary;
 mod migration;
 mod parallel;
@@ -25,7 +26,7 @@ mod verification;
 pub(crate) use checkpoint::Checkpointer;
 pub(crate) use digests::DigestJobs;
 pub use disk::{SnapshotWorker, Storage};
-
+pub(crate) use increments::Increment;
 pub use position_files::{PositionFiles, PositionRecorder};
 pub use recovery::OpenError;
 pub(crate) use recovery::recover_node;

@@ -6,6 +6,7 @@ use epochkv_consensus::{BootId, DiskTrust, LogPosition, NodeId, RangeId};
 use epochkv_storage::{FileSystem, Log, LogOutline, SnapshotHeader, Snapshots, StorageError};
 
 use super::checkpoint::create_header;
+use super::disk::write_files;
 use super::file_queue::FileQueue;
 use super::log_summary::LogSummary;
 use super::migration::migrate_directory;
@@ -86,13 +87,24 @@ pub(crate) fn recover_node<F: FileSystem>(
         epochkv_storage::remove_synced_position(&data)?;
         summary = LogSummary::read(&data, config.supported_version)?;
     }
-    let Replayed { mut node, mut files, rejected_files, lost, remnants, log_damage, .. } =
-        replay_directory(config, boot, &data, &summary, now)?;
+    let Replayed {
+        mut node,
+        mut files,
+        mut appended_ids,
+        rejected_files,
+        lost,
+        remnants,
+        log_damage,
+        ..
+    } = replay_directory(config, boot, &data, &summary, now)?;
 
     let unknown_file = files.iter().find(|&(&id, &header)| summary.has_unknown_writer(id, header));
     let unknown_range = unknown_file.map(|(id, _)| id.0);
 
     Snapshots::new(data.clone()).remove_temporary_files()?;
+    // The next checkpoint relies on the increments that this start has found.
+    appended_ids.retain(|id| files.contains_key(id));
+    Snapshots::new(data.clone()).sync_files(appended_ids.iter().map(|id| id.0))?;
     // A crash before the first batch is synced leaves these files missing, which the next start treats alike.
     if !lost.is_empty() || !rejected_files.is_empty() {
         (remnants.into_iter().try_for_each(|remnant| remnant.write_file(&data)))
@@ -129,7 +141,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     for range in node.ranges.iter_mut() {
         range.data.is_quarantined = range.replica.get_trust() == DiskTrust::Unusable;
     }
-    node.checkpointer = Checkpointer::new(files);
+    node.checkpointer = Checkpointer::new(files, appended_ids);
     node.checkpointer.request_missing_boots(&summary, &mut node.ranges);
     if let Some(position) = salvage_position {
         node.context.log.record_batch(LogPosition(position), 0);
@@ -177,10 +189,9 @@ fn save_replicas<F: FileSystem>(
         range.replica.lower_trust(DiskTrust::Unusable);
     }
     let mut queue = FileQueue::search_files(&node.ranges, LogPosition(u64::MAX));
-    while let Some(group) = queue.take_group(&mut node.ranges, |_| false) {
-        files.extend(group.files.iter().map(|&(id, _)| (id, header)));
-        let contents = group.files.into_iter().map(|(id, content)| (id.0, content.into_chunks()));
-        Snapshots::new(data.clone()).write(header, contents)?;
+    while let Some(group) = queue.take_group(&mut node.ranges, |_| false, |_| None) {
+        files.extend(group.files.iter().map(|file| (file.id, header)));
+        write_files(data, header, group.files, &|_| ())?;
     }
     Ok(position.0)
 }

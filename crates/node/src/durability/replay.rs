@@ -47,6 +47,8 @@ pub(super) struct Replayed {
     pub node: RecoveredNode,
     /// The files that the replicas are based on.
     pub files: BTreeMap<RangeId, SnapshotHeader>,
+    /// The ranges whose file has increments.
+    pub appended_ids: BTreeSet<RangeId>,
     /// The other snapshot files, with the reason.
     pub rejected_files: BTreeMap<RangeId, String>,
     /// The ranges whose replica is lost, with the reason, unless the log records that loss already.
@@ -62,6 +64,7 @@ pub(super) struct Replayed {
 struct Replay {
     node: RecoveredNode,
     files: BTreeMap<RangeId, SnapshotHeader>,
+    appended_ids: BTreeSet<RangeId>,
     rejected_files: BTreeMap<RangeId, String>,
     remnants: Vec<SalvagedRange>,
     commits: LoggedCommits,
@@ -105,6 +108,7 @@ pub(super) fn replay_directory<F: FileSystem>(
             LogBuffer::new(F::SECTOR_SIZE),
         )),
         files: BTreeMap::new(),
+        appended_ids: BTreeSet::new(),
         rejected_files: BTreeMap::new(),
         remnants: Vec::new(),
         commits: LoggedCommits::default(),
@@ -136,7 +140,7 @@ impl Replay {
         file: Result<LoadedFile, OpenError>,
         summary: &LogSummary,
     ) -> Result<(), OpenError> {
-        let LoadedFile { header, content, damage } = match file {
+        let LoadedFile { header, content, damage, has_increments } = match file {
             Err(OpenError::Storage(error)) if error.is_damage() => {
                 self.rejected_files.insert(id, error.to_string());
                 return Ok(());
@@ -176,6 +180,10 @@ impl Replay {
         }
         let Some(defect) = defect else {
             self.files.insert(id, header);
+            self.appended_ids.extend(has_increments.then_some(id));
+            if let Some(range) = ranges.find_mut(id) {
+                range.record_file_state();
+            }
             self.covered_positions.insert(id, LogPosition(header.position));
             return Ok(());
         };
@@ -499,7 +507,7 @@ impl Replay {
             }
             lost.insert(id, defect.reason);
         }
-        let Self { mut node, files, rejected_files, remnants, commits, .. } = self;
+        let Self { mut node, files, appended_ids, rejected_files, remnants, commits, .. } = self;
         // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that
         // cluster's.
         let mut metadata = node.context.get_metadata().clone();
@@ -522,6 +530,6 @@ impl Replay {
                 summary.last_position, header.position
             )
         }));
-        Replayed { node, files, rejected_files, lost, remnants, commits, log_damage }
+        Replayed { node, files, appended_ids, rejected_files, lost, remnants, commits, log_damage }
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use epochkv_consensus::{KeyInterval, RangeId};
 use epochkv_kv::{LostRecords, RestoredRecord, Store};
-use epochkv_storage::{FileSystem, SnapshotHeader, Snapshots, StorageError};
+use epochkv_storage::{FileSystem, SnapshotChunks, SnapshotHeader, Snapshots, StorageError};
 
 use super::OpenError;
 use super::salvage::Defect;
@@ -23,7 +23,9 @@ type Chunk = Result<Vec<u8>, StorageError>;
 
 /// A snapshot file whose header is sound.
 pub(super) struct LoadedFile {
+    /// That of the last section in `content`.
     pub header: SnapshotHeader,
+    pub has_increments: bool,
     pub content: Option<SnapshotContent>,
     /// What `content` lacks.
     pub damage: Option<Defect>,
@@ -34,33 +36,77 @@ pub(super) fn load_file<F: FileSystem>(
     snapshots: &Snapshots<F>,
     id: RangeId,
 ) -> Result<LoadedFile, OpenError> {
-    let first_result =
-        snapshots.read(id.0).map_err(OpenError::from).and_then(|(header, chunks)| {
-            Ok(LoadedFile { header, content: Some(load_snapshot(chunks)?), damage: None })
-        });
-    match first_result {
+    match snapshots.read(id.0).map_err(OpenError::from).and_then(load_snapshot) {
         // A read can fail once. The checksums prove a reading that succeeds.
         Err(OpenError::Storage(error)) if error.is_damage() => {
             tracing::warn!(range = id.0, %error, "the snapshot is read again");
         }
         result => return result,
     }
-    let (header, chunks) = snapshots.read_uncached(id.0)?;
-    match load_snapshot(chunks) {
+    match load_snapshot(snapshots.read_uncached(id.0)?) {
         Err(OpenError::Storage(error)) if error.is_damage() => {
             let mut defect = Defect::new(error);
-            let content = match id {
+            let (_, mut chunks) = snapshots.read(id.0)?;
+            let mut header = chunks.select_section(0);
+            let mut content = match id {
                 RangeId::CONFIGURATION => None,
-                _ => salvage_snapshot(snapshots.read(id.0)?.1, &mut defect)?,
+                _ => salvage_snapshot(&mut chunks, &mut defect)?,
             };
-            Ok(LoadedFile { header, content, damage: Some(defect) })
+            for index in 1..=chunks.get_increment_count() {
+                let increment_header = chunks.select_section(index);
+                // A lost chunk of an increment would leave outdated records among the later ones.
+                let Ok(increment) = chunks.by_ref().collect::<Result<Vec<_>, _>>() else { break };
+                load_increment(&mut content, increment.into_iter().map(Ok))?;
+                header = increment_header;
+            }
+            Ok(LoadedFile {
+                header,
+                has_increments: chunks.get_increment_count() > 0,
+                content,
+                damage: Some(defect),
+            })
         }
-        content => Ok(LoadedFile { header, content: Some(content?), damage: None }),
+        result => result,
     }
 }
 
 /// Loads an intact file. Damage is an error.
-fn load_snapshot(chunks: impl Iterator<Item = Chunk>) -> Result<SnapshotContent, OpenError> {
+fn load_snapshot<F: FileSystem>(
+    (header, mut chunks): (SnapshotHeader, SnapshotChunks<F>),
+) -> Result<LoadedFile, OpenError> {
+    let increment_count = chunks.get_increment_count();
+    chunks.select_section(0);
+    let mut content = Some(load_base(&mut chunks)?);
+    for index in 1..=increment_count {
+        chunks.select_section(index);
+        load_increment(&mut content, &mut chunks)?;
+    }
+    Ok(LoadedFile { header, has_increments: increment_count > 0, content, damage: None })
+}
+
+/// Applies the `chunks` of an increment to the `content` of the sections before it.
+fn load_increment(
+    content: &mut Option<SnapshotContent>,
+    chunks: impl Iterator<Item = Chunk>,
+) -> Result<(), OpenError> {
+    for chunk in chunks {
+        match (postcard::from_bytes(&chunk?)?, &mut *content) {
+            (
+                SnapshotChunk::Replica(SnapshotPart::Header(header)),
+                Some(SnapshotContent::Replica(snapshot)),
+            ) => snapshot.start_increment(*header),
+            (chunk @ SnapshotChunk::Replica(SnapshotPart::State(_)), _) => {
+                add_chunk(content, chunk)?
+            }
+            // The records of a base without an epoch are no replica's state.
+            (_, Some(SnapshotContent::Records(_))) => {}
+            (chunk, _) => add_chunk(content, chunk)?,
+        }
+    }
+    Ok(())
+}
+
+fn load_base(chunks: impl Iterator<Item = Chunk>) -> Result<SnapshotContent, OpenError> {
     let mut content = None;
     for chunk in chunks {
         let bytes = chunk?;
@@ -100,7 +146,7 @@ fn add_chunk(
     Ok(())
 }
 
-/// Loads the sound chunks of a damaged file of a key range, and adds the keys of the others to `defect`.
+/// Loads the sound chunks of the base of a damaged file of a key range, and adds the keys of the others to `defect`.
 fn salvage_snapshot(
     chunks: impl Iterator<Item = Chunk>,
     defect: &mut Defect,

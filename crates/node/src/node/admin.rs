@@ -115,7 +115,7 @@ impl Node {
         };
         let mut range =
             Range::new(log, durable, trust, VolatileState::new(context.get_time_us()), context);
-        range.export_snapshot(SnapshotTarget::Disk).for_each(|part| {
+        range.export_snapshot(SnapshotTarget::Disk { since_s: None }).for_each(|part| {
             context.log.append_record(&LogRecord::SnapshotPart { range: id, part })
         });
         range.data.log_record(&LogRecord::Install { range: id, trust, kept: Vec::new() }, context);

@@ -107,7 +107,11 @@ impl Node {
 
     /// Runs at each tick.
     fn maintain_files(&mut self) {
-        self.checkpointer.handle_tick(self.ranges.get_totals().get_memory_use(), &mut self.context);
+        self.checkpointer.handle_tick(
+            self.ranges.get_totals().get_memory_use(),
+            &mut self.ranges,
+            &mut self.context,
+        );
         let is_finishing_rebuild = self.set_aside_files.has_files()
             && excludes_full_members(&self.context)
             && self.catch_ups.has_recent_rebuild(self.context.get_time_us())

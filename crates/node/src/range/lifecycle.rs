@@ -109,6 +109,10 @@ impl RangeTable {
                 context,
             );
             range.data.dirty_since = data.dirty_since;
+            // A delta cannot remove the keys that a split gives to other ranges.
+            range.data.file_horizon_floor_s = data
+                .file_horizon_floor_s
+                .filter(|_| epoch.range == id && closing.successors.len() == 1);
             // A replica that moves away keeps its trust level. It owes the successor no vote, and may be its only donor.
             if epoch.range != id || range.get_role().is_member() {
                 self.lost_replicas.restrict_trust(&mut range, context);
@@ -127,6 +131,7 @@ impl RangeTable {
         dirty_since: Option<LogPosition>,
         context: &NodeContext,
     ) -> Result<(), SnapshotError> {
+        let is_delta = snapshot.header.is_delta;
         let (mut log, durable) = snapshot.finish()?;
         for record in kept {
             log.apply(record);
@@ -140,6 +145,10 @@ impl RangeTable {
             Range::new(log, durable, trust, VolatileState::new(context.get_time_us()), context);
         range.remove_expired_requests();
         range.data.dirty_since = dirty_since.into_iter().chain(previous_dirty_since).min();
+        // Any other image may change records with stamps below the file's horizon floor.
+        range.data.file_horizon_floor_s = (self.find(id))
+            .filter(|previous| is_delta && previous.replica.get_trust() != DiskTrust::Unusable)
+            .and_then(|previous| previous.data.file_horizon_floor_s);
         self.lost_replicas.restrict_trust(&mut range, context);
         self.insert(range);
         Ok(())

@@ -123,6 +123,8 @@ pub(crate) struct RangeData {
     slack: slack::Slack,
     /// The oldest log position that a restart needs, if the snapshot file is not current.
     pub dirty_since: Option<LogPosition>,
+    /// The horizon floor of the state in the snapshot file, if a delta can bring that state up to date.
+    pub file_horizon_floor_s: Option<u32>,
     /// The start found this replica unusable, so its state may come from damaged or mixed files. Until a peer's full
     /// image replaces it, it executes no closing and so never votes, and it is neither a donor nor the base of a delta.
     pub is_quarantined: bool,
@@ -201,6 +203,7 @@ impl Range {
             supervision: Supervision::new(context.get_time_us()),
             queues: Default::default(),
             dirty_since: None,
+            file_horizon_floor_s: None,
             is_quarantined: false,
             remnant_end: Default::default(),
             is_saving_remnant: false,

@@ -15,8 +15,8 @@ const PART_TARGET_BYTES: usize = 128 << 10;
 /// For whom a snapshot is made.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum SnapshotTarget {
-    /// This replica's own disk.
-    Disk,
+    /// This replica's own disk. With `since_s`, its file holds every command with a lower horizon.
+    Disk { since_s: Option<u32> },
     /// Another node, which gets no vote or promise. It holds every command with a horizon below `since_s`.
     Follower { since_s: Option<u32> },
 }
@@ -34,6 +34,11 @@ pub(crate) enum SnapshotError {
 }
 
 impl Range {
+    /// Notes that the snapshot file has the present state, or is about to get it.
+    pub fn record_file_state(&mut self) {
+        self.data.file_horizon_floor_s = Some(self.replica.get_log().get_header().horizon_floor_s);
+    }
+
     pub fn export_snapshot(&self, target: SnapshotTarget) -> SnapshotParts {
         let (log, durable) = (self.replica.get_log(), &self.data.durable);
         let mut header = ReplicaHeader {
@@ -47,7 +52,7 @@ impl Range {
             extension: Extension(ReplicaHeaderExtension {}),
         };
         let (records, since_s): (Vec<_>, _) = match target {
-            SnapshotTarget::Disk => (log.iter_records().collect(), None),
+            SnapshotTarget::Disk { since_s } => (log.iter_records().collect(), since_s),
             SnapshotTarget::Follower { since_s } => {
                 (header.log.promised, header.log.accepted) = (None, None);
                 (header.is_copy, header.is_delta) = (true, since_s.is_some());
@@ -116,6 +121,12 @@ impl SnapshotBuilder {
             store,
             configuration: None,
         })
+    }
+
+    /// Starts an increment of a snapshot file. Its `header` and entries replace the previous ones, and its state is a delta.
+    pub fn start_increment(&mut self, header: ReplicaHeader) {
+        self.log = EpochLog::from_header(header.log.clone());
+        self.header = header;
     }
 
     pub fn add_part(&mut self, part: SnapshotPart) -> Result<(), SnapshotError> {
