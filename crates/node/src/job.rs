@@ -6,7 +6,6 @@ use epochkv_consensus::{Closing, EpochLog, EpochNumber, Frontier, KeyInterval, R
 use epochkv_storage::{SnapshotHeader, StorageError};
 
 use crate::StateDigest;
-use crate::durability::Increment;
 use crate::encoding::{encode_into, encode_value};
 use crate::format::{SnapshotChunk, SnapshotParts};
 use crate::state_machine::StateMachine;
@@ -30,6 +29,15 @@ impl FileContent {
         let chunks = parts.into_iter().flatten().map(SnapshotChunk::Replica);
         chunks.map(|chunk| encode_value(&chunk)).chain(removal)
     }
+}
+
+/// The changes of a replica since its file was written.
+pub(crate) struct Increment {
+    /// The header of the file that `parts` continue.
+    pub previous_header: SnapshotHeader,
+    pub parts: SnapshotParts,
+    /// The approximate size of a new file of the replica.
+    pub replica_bytes: u64,
 }
 
 /// Brings the snapshot file of range `id` up to date.

@@ -7,8 +7,7 @@ use bytes::Bytes;
 use epochkv_consensus::{EpochNumber, LogPosition, RangeId};
 use epochkv_storage::SnapshotHeader;
 
-use super::Increment;
-use crate::job::{FileContent, FileUpdate};
+use crate::job::{FileContent, FileUpdate, Increment};
 use crate::range::{Range, RangeTable};
 
 /// Small files share a group and its syncs, up to this count and until they reach this size. The disk holds the old and

@@ -4,8 +4,7 @@
 
 use epochkv_storage::{AppendPoint, FileSystem, SnapshotHeader, Snapshots};
 
-use crate::format::SnapshotParts;
-use crate::job::FileContent;
+use crate::job::{FileContent, Increment};
 use crate::range::{Range, SnapshotTarget};
 
 /// A file may grow to a size within these bounds, in percent of its replica's. Each base draws its own limit, so that
@@ -14,15 +13,6 @@ const MIN_FILE_PERCENT: u64 = 125;
 const MAX_FILE_PERCENT: u64 = 175;
 /// A larger increment saves too few writes to be worth its memory and its time at a start.
 const MAX_INCREMENT_PERCENT: u64 = 50;
-
-/// The changes of a replica since its file was written.
-pub(crate) struct Increment {
-    /// The header of the file that `parts` continue.
-    previous_header: SnapshotHeader,
-    parts: SnapshotParts,
-    /// The approximate size of a new file of the replica.
-    replica_bytes: u64,
-}
 
 impl Increment {
     /// Returns the changes of `range` since its file, which has `previous_header`, unless a delta would be incomplete.

@@ -26,7 +26,6 @@ mod verification;
 pub(crate) use checkpoint::Checkpointer;
 pub(crate) use digests::DigestJobs;
 pub use disk::{SnapshotWorker, Storage};
-pub(crate) use increments::Increment;
 pub use position_files::{PositionFiles, PositionRecorder};
 pub use recovery::OpenError;
 pub(crate) use recovery::recover_node;

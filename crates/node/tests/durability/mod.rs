@@ -2,6 +2,7 @@
 
 mod damaged_files;
 mod disk_space;
+mod increments;
 mod last_frame;
 mod markers;
 mod migration;
@@ -71,12 +72,23 @@ impl<F: FileSystem> Process<F> {
         max_log_bytes: u64,
         supported_version: epochkv_control::ClusterVersion,
     ) -> Result<Self, OpenError> {
+        let settings = Settings { max_log_bytes, ..Default::default() };
+        Self::try_start_with_settings(boot, data, marker, settings, supported_version)
+    }
+
+    fn try_start_with_settings(
+        boot: u64,
+        data: &F,
+        marker: &F,
+        settings: Settings,
+        supported_version: epochkv_control::ClusterVersion,
+    ) -> Result<Self, OpenError> {
         let config = NodeConfig {
             cluster_name: "cluster".into(),
             supported_version,
             info: create_node_info(),
             seeds: Vec::new(),
-            settings: Settings { max_log_bytes, ..Default::default() },
+            settings,
         };
         let now = Time { monotonic_us: 1, wall_ms: CREATED_AT_MS };
         let marker = (marker.clone(), "marker", "kernel");
