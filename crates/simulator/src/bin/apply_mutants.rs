@@ -80,7 +80,7 @@ struct Catalog {
     crates_directory: PathBuf,
     simulator: Vec<Mutant>,
     model_check: Vec<Mutant>,
-    /// Those of `kv` and `resp`.
+    /// Those of `kv`, `node`, `resp` and `storage`.
     crate_tests: Vec<Mutant>,
 }
 
@@ -98,6 +98,7 @@ impl Catalog {
         let mut crate_tests = read_mutants(&crates_directory.join("kv/mutants.toml"))?;
         crate_tests.extend(read_mutants(&crates_directory.join("node/mutants.toml"))?);
         crate_tests.extend(read_mutants(&crates_directory.join("resp/mutants.toml"))?);
+        crate_tests.extend(read_mutants(&crates_directory.join("storage/mutants.toml"))?);
         Ok(Self { crates_directory, simulator, model_check, crate_tests })
     }
 
