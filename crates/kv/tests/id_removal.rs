@@ -453,3 +453,20 @@ fn removal_selects_an_id_without_a_first_use_while_the_horizon_is_a_year_ahead()
     let stats = store.measure_selection(&select_prefix("", NOW_S + 50), exemptions);
     assert_eq!(stats.record_count, 1, "the removal misses the old ID");
 }
+
+#[test]
+fn delta_ends_a_pending_step_that_has_had_no_effect() {
+    let mut store = Store::create_first(NOW_S);
+    execute_step(&mut store, RemovalStep::ReopenPermanentIds((&KeyInterval::default()).into()));
+    let mut older_copy = copy_store(&store);
+    assert!(older_copy.is_removing_requests());
+    close_epoch(&mut store, NOW_S);
+    for chunk in store.clone().into_chunks(Some(NOW_S)) {
+        older_copy.load_chunk(&chunk).unwrap();
+    }
+    assert!(!older_copy.is_removing_requests());
+    assert_eq!(
+        older_copy.compute_digest_with_requests(NOW_S),
+        store.compute_digest_with_requests(NOW_S)
+    );
+}

@@ -58,6 +58,10 @@ impl Store {
             FORMAT_VERSION => {}
             version => return Err(DecodeError::UnsupportedVersion(version)),
         }
+        if Self::is_first_chunk(chunk) {
+            // An export omits these at their defaults, to which a pending step without effect returns them.
+            (self.requests.retention, self.requests.removal) = Default::default();
+        }
         let mut entries = Vec::new();
         while let Some(tag) = reader.read_byte() {
             match tag {
