@@ -1,7 +1,5 @@
 # Incremental checkpoints
 
-**State: built on the branch `h-checkpoints`, and not on main.** It is durability code, and nobody but its author has tested it.
-
 ## Problem
 
 A checkpoint rewrites every changed range per `max_log_bytes` of log. At 60 million records per node the disk gets 21 bytes per client byte, and a

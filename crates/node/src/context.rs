@@ -19,6 +19,7 @@ use crate::flat_intervals::FlatIntervals;
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition, RelayPath, TransactionMessage};
 use crate::log_buffer::LogBuffer;
 use crate::memory::Capacity;
+use crate::memory::LogBacklogs;
 use crate::network::{Links, TransactionBuffers};
 use crate::outbox::Outbox;
 use crate::overlay::{MAX_HOP_COUNT, Overlay};
@@ -47,6 +48,7 @@ pub(crate) struct NodeContext {
     pub links: Links,
     pub streams: ProposalStreams,
     pub log: LogBuffer,
+    pub log_backlogs: LogBacklogs,
     pub outbox: Outbox,
     pub events: Events,
     pub backoff: Backoff,
@@ -283,6 +285,7 @@ impl NodeContext {
             config,
             boot,
             booted_at_us: now.monotonic_us,
+            log_backlogs: LogBacklogs::default(),
             durations: Durations::default(),
             now,
             wall_clock: WallClock::default(),

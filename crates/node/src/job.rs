@@ -1,5 +1,6 @@
 //! The work that the runtime does away from the core's thread, and its results.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use epochkv_consensus::{Closing, EpochLog, EpochNumber, Frontier, KeyInterval, RangeId};
@@ -48,12 +49,20 @@ pub(crate) struct FileUpdate {
     pub increment: Option<Increment>,
 }
 
+/// The sizes of a snapshot file with increments.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AppendedFile {
+    pub file_bytes: u64,
+    /// The approximate size of a new file with the same state.
+    pub replica_bytes: u64,
+}
+
 /// The result of the [`FileUpdate`]s of one job.
 #[derive(Debug)]
 pub(crate) struct WrittenFiles {
     pub header: SnapshotHeader,
-    /// The ranges whose file got an increment. The other files were replaced.
-    pub appended_ids: Vec<RangeId>,
+    /// The files that got an increment. The others were replaced.
+    pub appended_files: BTreeMap<RangeId, AppendedFile>,
 }
 
 /// An unusable replica with commands that the image of the same epoch, which is to replace it, lacks.

@@ -6,7 +6,7 @@ use epochkv_consensus::{BootId, NodeId, Pin, PinnedProtocol, RangeId};
 use epochkv_control::{ClusterVersion, ConfigCommand, Genesis, NodeInfo, NodeState};
 use epochkv_kv::{Command, Condition, Operation};
 use epochkv_node::{
-    Node, NodeConfig, Request, Response, Settings, SnapshotWorker, Storage, Time, open_node,
+    Job, Node, NodeConfig, Request, Response, Settings, SnapshotWorker, Storage, Time, open_node,
     salvage_directories,
 };
 use epochkv_storage::{
@@ -17,17 +17,20 @@ const START_WALL_MS: u64 = 1_800_000_000_000;
 const STEP_US: u64 = 10_000;
 
 #[derive(Default)]
-struct Machine {
-    data: MemoryFileSystem,
+pub(crate) struct Machine {
+    pub data: MemoryFileSystem,
     marker: MemoryFileSystem,
-    process: Option<(Node, Storage<MemoryFileSystem>, SnapshotWorker<MemoryFileSystem>)>,
+    /// The worker takes this many steps per job.
+    pub job_step_count: u64,
+    jobs: Vec<Job>,
+    pub process: Option<(Node, Storage<MemoryFileSystem>, SnapshotWorker<MemoryFileSystem>)>,
 }
 
 /// Machine `index` runs node `index + 1`. A frame takes one step.
-struct Cluster {
-    machines: Vec<Machine>,
-    settings: Settings,
-    now_us: u64,
+pub(crate) struct Cluster {
+    pub machines: Vec<Machine>,
+    pub settings: Settings,
+    pub now_us: u64,
     boot_count: u64,
     /// The undelivered frames, with the receiver's index.
     frames: Vec<(usize, Vec<u8>)>,
@@ -42,7 +45,7 @@ fn create_info(index: usize) -> NodeInfo {
 }
 
 impl Cluster {
-    fn start(node_count: usize, replica_count: u8, max_log_bytes: u64) -> Self {
+    pub fn start(node_count: usize, replica_count: u8, max_log_bytes: u64) -> Self {
         let mut cluster = Self {
             machines: (0..node_count).map(|_| Machine::default()).collect(),
             settings: Settings { max_log_bytes, ..Default::default() },
@@ -68,15 +71,15 @@ impl Cluster {
         Time { monotonic_us: self.now_us, wall_ms: START_WALL_MS + self.now_us / 1000 }
     }
 
-    fn get_node(&mut self, index: usize) -> &mut Node {
+    pub fn get_node(&mut self, index: usize) -> &mut Node {
         &mut self.machines[index].process.as_mut().expect("the node runs").0
     }
 
-    fn get_counter(&mut self, index: usize, name: &str) -> u64 {
+    pub fn get_counter(&mut self, index: usize, name: &str) -> u64 {
         self.get_node(index).get_status().counters.get(name).copied().unwrap_or(0)
     }
 
-    fn start_node(&mut self, index: usize) -> BootId {
+    pub fn start_node(&mut self, index: usize) -> BootId {
         let config = NodeConfig {
             cluster_name: String::new(),
             supported_version: ClusterVersion::LATEST,
@@ -89,7 +92,7 @@ impl Cluster {
         };
         self.boot_count += 1;
         let (boot, now) = (BootId(self.boot_count), self.get_time());
-        let Machine { data, marker, process } = &mut self.machines[index];
+        let Machine { data, marker, process, .. } = &mut self.machines[index];
         let marker = (marker.clone(), "marker", "kernel");
         *process = Some(open_node(config, boot, data.clone(), marker, now).unwrap());
         boot
@@ -106,7 +109,7 @@ impl Cluster {
         (self.frames, self.deaf_index) = Default::default();
     }
 
-    fn run_step(&mut self) -> Vec<(u64, Response)> {
+    pub fn run_step(&mut self) -> Vec<(u64, Response)> {
         self.now_us += STEP_US;
         let (now, frames, mut responses) =
             (self.get_time(), std::mem::take(&mut self.frames), Vec::new());
@@ -122,7 +125,13 @@ impl Cluster {
             if let Some(batch) = outputs.batch {
                 node.finish_sync(storage.persist_batch(batch).unwrap());
             }
-            outputs.jobs.into_iter().for_each(|job| node.handle_job_result(worker.run(job, drop)));
+            machine.jobs.extend(outputs.jobs);
+            if self.now_us.is_multiple_of(STEP_US * machine.job_step_count.max(1)) {
+                machine
+                    .jobs
+                    .drain(..)
+                    .for_each(|job| node.handle_job_result(worker.run(job, drop)));
+            }
             self.frames.extend(outputs.frames.into_iter().map(|frame| {
                 (frame.node.0 as usize - 1, [&frame.header[..], &frame.body].concat())
             }));
@@ -131,19 +140,19 @@ impl Cluster {
         responses
     }
 
-    fn run_for(&mut self, duration_s: u64) {
+    pub fn run_for(&mut self, duration_s: u64) {
         (0..duration_s * 1_000_000 / STEP_US).for_each(|_| drop(self.run_step()));
     }
 
     /// Sends `request` to the first node, and returns its response.
-    fn run_request(&mut self, request: Request) -> Response {
+    pub fn run_request(&mut self, request: Request) -> Response {
         let call_id = self.now_us;
         self.get_node(0).handle_request(call_id, request);
         let mut responses = (0..1_000).flat_map(|_| self.run_step());
         responses.find(|(id, _)| *id == call_id).expect("a request ends within 10 s").1
     }
 
-    fn put_value(&mut self, key: &'static str, value: &[u8]) {
+    pub fn put_value(&mut self, key: &'static str, value: &[u8]) {
         let (value, condition) = (value.to_vec().into(), Condition::Always);
         let operation = Operation::Put { value, condition, returns_previous: false };
         let request_id = self.now_us.to_string().into();
@@ -264,7 +273,7 @@ fn remnant_stays_until_the_directory_has_a_later_route() {
     corrupt_filler(&cluster.machines[holder].data);
     cluster.start_node(holder);
     let content = read_file(&cluster.machines[holder].data, "1.salvaged");
-    cluster.machines[holder] = Machine { data: original, marker, process: None };
+    cluster.machines[holder] = Machine { data: original, marker, ..Default::default() };
     let data = cluster.machines[other].data.clone();
     data.create_file("1.salvaged", Caching::Buffered).unwrap().write_at(0, &content).unwrap();
 
@@ -316,7 +325,7 @@ fn earlier_remnant_does_not_stand_for_a_snapshot_with_a_damaged_header() {
     corrupt_filler(&cluster.machines[holder].data);
     cluster.start_node(holder);
     let remnant = read_file(&cluster.machines[holder].data, "1.salvaged");
-    cluster.machines[holder] = Machine { data: original, marker, process: None };
+    cluster.machines[holder] = Machine { data: original, marker, ..Default::default() };
     let data = cluster.machines[1 - holder].data.clone();
     for (name, content) in [("1.salvaged", remnant), ("1.snapshot", snapshot)] {
         data.create_file(name, Caching::Buffered).unwrap().write_at(0, &content).unwrap();

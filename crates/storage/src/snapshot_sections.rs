@@ -1,8 +1,8 @@
 //! Finds the sections of a snapshot file: its base, and the increments that were appended since cluster version 5.
 //!
-//! Each section ends with a trailer in the last bytes of a sector. That of an increment has a sector of its own, and is
-//! written only after the increment's records are synced. So an interrupted append leaves no trailer, and an invalid
-//! record before a trailer is damage.
+//! Each section ends with a trailer in the last bytes of a sector. That of an increment is written only after its records
+//! are synced. So an interrupted append leaves no trailer, and an invalid record before a trailer is damage. It has two
+//! copies in sectors of their own, so that one damaged sector or failed read hides no increment.
 
 use crate::error::Result;
 use crate::file_system::{FileHandle, FileSystem};
@@ -11,6 +11,7 @@ use crate::{SnapshotHeader, StorageError};
 
 const MAGIC: &[u8; 8] = b"EPOCHINC";
 const TRAILER_SIZE: u64 = HEADER_SIZE as u64;
+pub(crate) const INCREMENT_TRAILER_COUNT: usize = 2;
 const FIRST_CLUSTER_VERSION: u8 = 5;
 
 /// Returns whether the sections of a file with `header` have trailers.
@@ -64,34 +65,26 @@ impl Section {
     }
 }
 
-/// The sections of a file that continue each other.
+/// The sections of a file.
 #[derive(Debug)]
 pub(crate) struct SectionChain {
-    /// The base is first.
-    pub sections: Vec<Section>,
+    /// The base is first. `None` stands for one or more increments whose trailers are lost, and is never last.
+    pub sections: Vec<Option<Section>>,
+    pub base: Section,
+    pub last: Section,
     /// The file ends with the trailer of the last section. Otherwise an append was interrupted, a trailer is damaged,
     /// or the file has none.
     pub ends_file: bool,
 }
 
 impl SectionChain {
-    /// Reads the chain of `file`, which starts with `base`. The sections from a missing trailer on are left out. The file
-    /// then has an earlier position, and the log's last checkpoint shows whether that suffices.
+    /// Reads the chain of `file`, which starts with `base`. What follows the last trailer is left out. The file then has an
+    /// earlier position, and the log's last checkpoint shows whether that suffices.
     pub fn read<F: FileSystem>(file: &F::File, base: Section) -> Result<Self> {
+        let mut chain = Self { sections: vec![Some(base)], base, last: base, ends_file: false };
         if !has_trailers(base.header) {
-            return Ok(Self { sections: vec![base], ends_file: false });
+            return Ok(chain);
         }
-        let first = Self::read_once::<F>(file, base)?;
-        if first.ends_file {
-            return Ok(first);
-        }
-        // A read can fail once.
-        file.drop_cached_pages();
-        let second = Self::read_once::<F>(file, base)?;
-        Ok(std::cmp::max_by_key(first, second, |chain| chain.sections.len()))
-    }
-
-    fn read_once<F: FileSystem>(file: &F::File, base: Section) -> Result<Self> {
         let (file_size, sector_size) = (file.get_size()?, F::SECTOR_SIZE as u64);
         let (mut found, mut end_offset) = (Vec::new(), file_size);
         while end_offset > TRAILER_SIZE {
@@ -103,20 +96,16 @@ impl SectionChain {
                 None => (end_offset - 1) / sector_size * sector_size,
             };
         }
-        let mut chain = Self { sections: vec![base], ends_file: false };
         for (section, end_offset) in found.into_iter().rev() {
             if section.start_offset != base.start_offset {
-                if section.previous_salt != chain.get_last().salt {
-                    break;
+                if section.previous_salt != chain.last.salt {
+                    chain.sections.push(None);
                 }
-                chain.sections.push(section);
+                chain.sections.push(Some(section));
+                chain.last = section;
             }
             chain.ends_file = end_offset == file_size;
         }
         Ok(chain)
-    }
-
-    pub fn get_last(&self) -> Section {
-        self.sections[self.sections.len() - 1]
     }
 }

@@ -9,7 +9,7 @@ use crate::StorageError;
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem, pad_to_sector};
 use crate::header::{encode_header, read_header};
-use crate::snapshot_sections::{Section, SectionChain, has_trailers};
+use crate::snapshot_sections::{INCREMENT_TRAILER_COUNT, Section, SectionChain, has_trailers};
 
 const MAGIC: &[u8; 8] = b"EPOCHSNP";
 const NAME_SUFFIX: &str = ".snapshot";
@@ -81,11 +81,6 @@ impl AppendPoint {
     /// Returns the size of the file in bytes.
     pub fn get_file_size(&self) -> u64 {
         self.file_size
-    }
-
-    /// Returns a random number that changes only when the file is replaced.
-    pub fn get_base_salt(&self) -> u64 {
-        self.base_salt
     }
 }
 
@@ -174,22 +169,23 @@ impl<F: FileSystem> Snapshots<F> {
         // A trailer stores no other field.
         let continued = SnapshotHeader { position: header.position, boot: header.boot, ..actual };
         let is_appendable = chain.ends_file && file_size % F::SECTOR_SIZE as u64 == 0;
-        (is_appendable && actual == expected && header == continued).then(|| AppendPoint {
+        (is_appendable && actual == expected && header == continued).then_some(AppendPoint {
             id,
             file_size,
-            base_salt: chain.sections[0].salt,
-            last_salt: chain.get_last().salt,
+            base_salt: chain.base.salt,
+            last_salt: chain.last.salt,
         })
     }
 
     /// Durably appends each of `increments`, which are pairs of a file's end and chunks. The files then have `header`.
+    /// Returns their new sizes.
     ///
     /// After an error or a crash, each file has either its previous chunks and header, or also the complete increment.
     pub fn append<C: IntoIterator<Item = Vec<u8>>>(
         &mut self,
         header: SnapshotHeader,
         increments: impl IntoIterator<Item = (AppendPoint, C)>,
-    ) -> Result<()> {
+    ) -> Result<Vec<u64>> {
         let mut trailers = Vec::new();
         for (AppendPoint { id, file_size, base_salt, last_salt }, chunks) in increments {
             let salt = self.file_system.generate_salt();
@@ -204,15 +200,18 @@ impl<F: FileSystem> Snapshots<F> {
             let mut trailer = Vec::new();
             Section { header, start_offset: file_size, salt, previous_salt: last_salt }
                 .append_trailer::<F>(base_salt, &mut trailer);
-            trailers.push((id, writer.flush_buffer()?, trailer));
+            trailers.push((id, writer.flush_buffer()?, trailer.repeat(INCREMENT_TRAILER_COUNT)));
         }
         let ids: Vec<_> = trailers.iter().map(|&(id, ..)| id).collect();
         // A trailer declares that the records before it are durable.
         self.sync_files(ids.iter().copied())?;
+        let mut file_sizes = Vec::new();
         for (id, offset, trailer) in trailers {
             self.open_for_writing(id)?.write_at(offset, &trailer)?;
+            file_sizes.push(offset + trailer.len() as u64);
         }
-        self.sync_files(ids)
+        self.sync_files(ids)?;
+        Ok(file_sizes)
     }
 
     /// Syncs the snapshots `ids`. A process that was killed in [`Self::append`] may have left an unsynced trailer.
@@ -272,7 +271,7 @@ impl<F: FileSystem> Snapshots<F> {
         let (node, cluster_version) = (versioned_node as u32, (versioned_node >> 32) as u8);
         let base_header = SnapshotHeader { position, node, boot, cluster_id, cluster_version };
         let chain = SectionChain::read::<F>(&file, Section::new_base(base_header, salt))?;
-        let header = chain.get_last().header;
+        let header = chain.last.header;
         let chunks = SnapshotChunks {
             file_size: file.get_size()?,
             file,
@@ -364,10 +363,14 @@ impl<F: FileSystem> SnapshotChunks<F> {
         self.chain.sections.len() - 1
     }
 
-    /// Limits the iteration to the section at `index`, from its start, and returns its header. The base has index 0.
-    pub fn select_section(&mut self, index: usize) -> SnapshotHeader {
+    /// Returns the size of the file in bytes.
+    pub fn get_file_size(&self) -> u64 {
+        self.file_size
+    }
+
+    /// Limits the iteration to the section at `index`, from its start. The base has index 0.
+    pub fn select_section(&mut self, index: usize) {
         (self.unread_sections, self.offset) = (index..index + 1, None);
-        self.chain.sections[index].header
     }
 
     fn read_bytes(&self, offset: u64, size: u64) -> Result<Vec<u8>> {
@@ -412,7 +415,11 @@ impl<F: FileSystem> Iterator for SnapshotChunks<F> {
             {
                 return Some(chunk);
             }
-            let section = self.chain.sections[self.unread_sections.next()?];
+            let index = self.unread_sections.next()?;
+            let Some(section) = self.chain.sections[index] else {
+                let reason = format!("increment {index} has no valid trailer");
+                return Some(Err(StorageError::from_damage(self.file.get_name(), reason)));
+            };
             self.checksums = [section.salt as u32; 2];
             (self.offset, self.follows_damage) = (Some(section.start_offset), false);
         }

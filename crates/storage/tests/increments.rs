@@ -62,7 +62,7 @@ fn increments_follow_the_base_in_a_real_directory() {
     assert_eq!(read_snapshot(&disk).unwrap(), create_snapshot(3));
     let (_, mut chunks) = Snapshots::new(disk).read(ID).unwrap();
     assert_eq!(chunks.get_increment_count(), 2);
-    assert_eq!(chunks.select_section(1), create_header(2));
+    chunks.select_section(1);
     assert_eq!(chunks.collect::<Result<Vec<_>, _>>().unwrap(), create_chunks(2));
 }
 
@@ -103,6 +103,30 @@ fn damage_gives_an_error_or_a_whole_state_with_its_own_position() {
         }
     }
     assert_eq!(Vec::from_iter(positions), [1, 2, 3, 4]);
+}
+
+#[test]
+fn increment_is_lost_only_with_both_copies_of_its_trailer_and_hides_no_later_one() {
+    let disk = MemoryFileSystem::new();
+    write_snapshot(&disk, 2);
+    let end_offset = read_file(&disk).len();
+    assert!(try_append(&disk, 3));
+    let damage_trailers = |distances: &[usize]| {
+        let mut content = read_file(&disk);
+        distances.iter().for_each(|distance| content[end_offset - distance] ^= 1);
+        create_disk_with_file(&content)
+    };
+    let distances = [1, MemoryFileSystem::SECTOR_SIZE + 1];
+    for distance in distances {
+        assert_eq!(read_snapshot(&damage_trailers(&[distance])).unwrap(), create_snapshot(3));
+    }
+    let (header, chunks) = Snapshots::new(damage_trailers(&distances)).read(ID).unwrap();
+    assert_eq!(header, create_header(3));
+    let [first, last] = [1, 3].map(|position| create_chunks(position).into_iter().map(Some));
+    assert_eq!(
+        Vec::from_iter(chunks.map(Result::ok)),
+        Vec::from_iter(first.chain([None]).chain(last))
+    );
 }
 
 #[test]

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use epochkv_types::{KeyInterval, KeySet};
 use serde::{Deserialize, Serialize};
 
 use super::Store;
@@ -29,6 +30,9 @@ pub struct LostRecords {
     /// replay does not repeat the purge, and the version of each key that it leaves without a record is unknown.
     purged_before_s: Option<u32>,
     stopped_keys: BTreeSet<Vec<u8>>,
+    /// The keys of the lost chunks of increments. Each has a state that it really had, but perhaps not its latest one, and
+    /// so is stopped from the start.
+    outdated_keys: KeySet,
 }
 
 impl LostRecords {
@@ -55,8 +59,21 @@ impl LostRecords {
         }
     }
 
+    /// Adds what a later `increment` has lost, whose lost chunks may have changed `keys`.
+    pub fn add_increment(&mut self, increment: Self, keys: impl IntoIterator<Item = KeyInterval>) {
+        self.gaps.extend(increment.gaps);
+        // The fields of an increment replace the earlier ones.
+        self.has_store_fields = increment.has_store_fields;
+        self.may_lack_keys |= increment.may_lack_keys;
+        self.outdated_keys = self.outdated_keys.iter_intervals().chain(keys).collect();
+    }
+
     fn has_open_gap(&self) -> bool {
-        matches!(self.gaps.last(), Some((_, None)))
+        self.gaps.iter().any(|(_, end)| end.is_none())
+    }
+
+    fn is_stopped(&self, key: &[u8]) -> bool {
+        self.stopped_keys.contains(key) || self.outdated_keys.contains(key)
     }
 
     /// Returns whether the record of `id` on `key`, in any letter case, belongs to a lost chunk.
@@ -113,6 +130,10 @@ impl Store {
         if lost.has_open_gap() {
             self.queues = Default::default();
         }
+        for key in self.list_unsettled_keys().iter().filter(|key| lost.outdated_keys.contains(key))
+        {
+            self.queues.update_values(key, |entries| entries.clear());
+        }
         let is_whole = lost.gaps.is_empty() && lost.has_store_fields && !lost.may_lack_keys;
         self.lost_records = (!is_whole).then(|| lost.into());
     }
@@ -129,8 +150,7 @@ impl Store {
 
     /// Returns whether the queue of `key` may lack entries, or have one that the replay has skipped.
     pub(super) fn has_uncertain_queue(&self, key: &[u8]) -> bool {
-        self.find_lost_records()
-            .is_some_and(|lost| lost.has_open_gap() || lost.stopped_keys.contains(key))
+        self.find_lost_records().is_some_and(|lost| lost.has_open_gap() || lost.is_stopped(key))
     }
 
     /// Returns whether a replay must answer a command as expired, whose `id` has no record on `key`. If it `is_write`,
@@ -152,6 +172,6 @@ impl Store {
         if is_uncertain && is_write {
             lost.stopped_keys.insert(key.to_vec());
         }
-        is_uncertain || lost.stopped_keys.contains(key)
+        is_uncertain || lost.is_stopped(key)
     }
 }

@@ -221,7 +221,8 @@ impl FailureDetector {
         self.stall_meter.record_interval(
             normalize(now_us - read_at_us),
             if is_measuring { normalize(stall_us) } else { 0 },
-            is_measuring && normalize(state.sync_age_us) > MAX_SYNC_US,
+            (is_measuring && normalize(state.sync_age_us) > MAX_SYNC_US)
+                || context.log_backlogs.is_only_excessive_node(now_us),
         );
         let slow_disk_us = state.batch_us.and_then(|us| self.slow_batches.record_batch(us, now_us));
         let timeout_us = context.get_settings().find_slow_disk_timeout_us();

@@ -1,6 +1,6 @@
 //! Keeps the snapshot files: updates them so that the write-ahead log can be truncated, and verifies them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use epochkv_consensus::{BootId, LogPosition, RangeId};
 use epochkv_kv::MemoryUse;
@@ -9,18 +9,22 @@ use epochkv_storage::{SnapshotHeader, SpareSpace, StorageError};
 use super::checkpoint_trigger::{CheckpointTrigger, MIN_LIMIT_BYTES};
 use super::file_queue::{FileGroup, FileQueue};
 use super::log_summary::LogSummary;
+use super::obsolete_bytes::ObsoleteBytes;
 use super::verification::VerificationCursor;
-use crate::Job;
 use crate::context::NodeContext;
-use crate::format::LogRecord;
-use crate::job::{JobKind, VerifiedFiles, WrittenFiles};
+use crate::format::{LogBacklog, LogRecord};
+use crate::job::{AppendedFile, JobKind, VerifiedFiles, WrittenFiles};
+use crate::memory::CheckpointProgress;
 use crate::range::RangeTable;
+use crate::{ClusterVersion, Job};
 
 /// The slowest that snapshots are written, and the longest that one job may take, since other jobs wait behind it.
 const MIN_SNAPSHOT_BYTES_PER_S: u64 = 4 << 20;
 const MAX_JOB_DURATION_S: f64 = 4.0;
 /// A job's rate is fixed at its start, so it must end before a burst at this rate adds `max_log_bytes` to the log.
 const BURST_LOG_BYTES_PER_S: f64 = (128 << 20) as f64;
+/// The jobs of a checkpoint that appends to every file. Fewer would make its progress too coarse to regulate the writes.
+const TARGET_JOB_COUNT: u64 = 32;
 const RETRY_INTERVAL_US: u64 = 5_000_000;
 /// The interval between two searches for files to write, each of which visits every range.
 const SEARCH_INTERVAL_US: u64 = 100_000;
@@ -32,12 +36,20 @@ struct Checkpoint {
     target: LogPosition,
     pending_files: FileQueue,
     next_search_us: u64,
+    /// `None` after a failed write. The node then does not limit the writes of its ranges, which could last indefinitely.
+    progress: Option<CheckpointProgress>,
 }
 
 impl Checkpoint {
     fn new(context: &NodeContext) -> Self {
         let target = context.log.get_next_position();
-        Self { target, pending_files: FileQueue::default(), next_search_us: 0 }
+        let start_log_bytes = context.log.get_retained_bytes();
+        let progress = Some(CheckpointProgress {
+            start_log_bytes,
+            written_file_count: 0,
+            pending_file_count: 0,
+        });
+        Self { target, pending_files: FileQueue::default(), next_search_us: 0, progress }
     }
 
     fn is_needed(&self, dirty_since: Option<LogPosition>) -> bool {
@@ -49,10 +61,9 @@ impl Checkpoint {
 #[derive(Debug, Default)]
 pub(crate) struct Checkpointer {
     files: BTreeMap<RangeId, SnapshotHeader>,
-    /// The ranges whose file has increments, so that its replacement may free disk space.
-    appended_ids: BTreeSet<RangeId>,
-    /// Increments only take disk space that the node does not need otherwise.
-    has_spare_disk_space: bool,
+    obsolete: ObsoleteBytes,
+    /// The size of the replicas whose files the last checkpoint has selected for replacement.
+    replaced_bytes: u64,
     checkpoint: Option<Checkpoint>,
     trigger: CheckpointTrigger,
     /// The last truncation takes effect only with another batch, which a node with a full disk must not wait for.
@@ -89,9 +100,20 @@ fn invalidate_file(id: RangeId, ranges: &mut RangeTable) {
 impl Checkpointer {
     pub(super) fn new(
         files: BTreeMap<RangeId, SnapshotHeader>,
-        appended_ids: BTreeSet<RangeId>,
+        appended_files: BTreeMap<RangeId, AppendedFile>,
     ) -> Self {
-        Self { files, appended_ids, ..Self::default() }
+        let mut obsolete = ObsoleteBytes::default();
+        appended_files.into_iter().for_each(|(id, file)| obsolete.record_file(id, Some(file)));
+        Self { files, obsolete, ..Self::default() }
+    }
+
+    /// See [`ObsoleteBytes::record_headroom`].
+    pub fn record_disk_headroom(&mut self, headroom_bytes: u64) -> u64 {
+        self.obsolete.record_headroom(headroom_bytes)
+    }
+
+    fn writes_increments(&self, context: &NodeContext) -> bool {
+        self.obsolete.permits_increments() && context.get_cluster_version() >= ClusterVersion::V5
     }
 
     /// Runs at each tick. Starts a checkpoint if one is due for replicas that hold `memory`, and otherwise continues the
@@ -105,30 +127,37 @@ impl Checkpointer {
         if std::mem::take(&mut self.needs_batch) {
             context.log_metadata();
         }
+        let (version, now_us) = (context.get_cluster_version(), context.get_time_us());
+        context.log_backlogs.handle_tick(version, &mut context.links, now_us);
         let is_disk_full = context.get_capacity().is_disk_full();
         let max_log_bytes = context.get_settings().max_log_bytes;
         self.trigger.record_state(memory, is_disk_full, max_log_bytes);
-        // The disk has room for a log of `max_log_bytes` more, and for its increments.
-        self.has_spare_disk_space = context.get_capacity().get_disk_limit_bytes()
-            >= memory.stored_bytes.saturating_add(max_log_bytes);
-        let (data_bytes, limit_bytes) =
-            (memory.stored_bytes, self.trigger.get_limit_bytes(context.get_own_id()));
-        let (now_us, total_bytes) = (context.get_time_us(), context.log.get_total_bytes());
+        self.obsolete.update_limit(memory.stored_bytes, is_disk_full, max_log_bytes);
+        let limit_bytes = self.trigger.get_limit_bytes(context.get_own_id());
+        // Increments repeat some writes, and hold request records.
+        let checkpoint_bytes = match self.writes_increments(context) {
+            true => memory.stored_bytes.min(2 * (limit_bytes + self.replaced_bytes)),
+            false => memory.stored_bytes,
+        };
+        let total_bytes = context.log.get_total_bytes();
         let (sampled_at_us, sampled_bytes) = self.rate_sample;
         if now_us >= sampled_at_us + 1_000_000 {
             let log_bytes_per_s =
                 (total_bytes - sampled_bytes) as f64 * 1e6 / (now_us - sampled_at_us) as f64;
-            self.snapshot_bytes_per_s =
-                (log_bytes_per_s * (1.0 + 1.5 * data_bytes as f64 / limit_bytes as f64)) as u64;
+            self.snapshot_bytes_per_s = (log_bytes_per_s
+                * (1.0 + 1.5 * checkpoint_bytes as f64 / limit_bytes as f64))
+                as u64;
             self.rate_sample = (now_us, total_bytes);
         }
+        let (log_bytes, excess_bytes) =
+            (context.log.get_retained_bytes(), self.obsolete.get_excess_bytes());
         if self.checkpoint.is_none()
-            && self
-                .trigger
-                .take_due_checkpoint(context.log.get_retained_bytes(), context.get_own_id())
+            && self.trigger.take_due_checkpoint(log_bytes, excess_bytes, context.get_own_id())
         {
-            if !self.has_spare_disk_space {
-                self.appended_ids.iter().for_each(|&id| invalidate_file(id, ranges));
+            self.replaced_bytes = 0;
+            for (id, file) in self.obsolete.take_excess_files() {
+                invalidate_file(id, ranges);
+                self.replaced_bytes += file.replica_bytes;
             }
             self.checkpoint = Some(Checkpoint::new(context));
         }
@@ -174,6 +203,20 @@ impl Checkpointer {
         context.count_event("checkpoint");
     }
 
+    /// Runs after each batch.
+    pub fn update_log_backlog(&self, context: &mut NodeContext) {
+        let (log_bytes, max_log_bytes) =
+            (context.log.get_retained_bytes(), context.get_settings().max_log_bytes);
+        let backlog = (self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.progress))
+            .map(|progress| progress.compute_backlog(log_bytes, max_log_bytes))
+            .unwrap_or_default();
+        if backlog == LogBacklog::Excessive && context.log_backlogs.get_own_backlog() != backlog {
+            context.count_event("log_backlog_limits_writes");
+        }
+        let (version, now_us) = (context.get_cluster_version(), context.get_time_us());
+        context.log_backlogs.set_own_backlog(backlog, version, &mut context.links, now_us);
+    }
+
     /// Logs that recovery needs the current files, or later ones.
     pub(super) fn log_files(&self, context: &mut NodeContext) {
         let positions = self.files.iter().map(|(&id, header)| (id, LogPosition(header.position)));
@@ -202,20 +245,30 @@ impl Checkpointer {
         is_installing: impl Fn(RangeId) -> bool,
         context: &mut NodeContext,
     ) {
+        let writes_increments = self.writes_increments(context);
         let Some(checkpoint) = self.checkpoint.as_mut().filter(|_| !self.has_job) else { return };
         let find_appendable_header =
-            |id| self.files.get(&id).copied().filter(|_| self.has_spare_disk_space);
-        let Some(FileGroup { files, total_bytes }) =
-            checkpoint.pending_files.take_group(ranges, is_installing, find_appendable_header)
-        else {
+            |id| self.files.get(&id).copied().filter(|_| writes_increments);
+        let stored_bytes = ranges.get_totals().get_memory_use().stored_bytes;
+        let group_bytes =
+            (stored_bytes / TARGET_JOB_COUNT).min(context.get_settings().max_range_bytes);
+        let Some(FileGroup { files, total_bytes }) = (checkpoint.pending_files).take_group(
+            ranges,
+            group_bytes,
+            is_installing,
+            find_appendable_header,
+        ) else {
             return;
         };
         checkpoint.next_search_us = 0;
         let max_duration_s = (context.get_settings().max_log_bytes as f64 / BURST_LOG_BYTES_PER_S)
             .min(MAX_JOB_DURATION_S);
-        let bytes_per_s = ((total_bytes as f64 / max_duration_s) as u64)
-            .max(self.snapshot_bytes_per_s)
-            .max(MIN_SNAPSHOT_BYTES_PER_S);
+        let bytes_per_s = match context.log_backlogs.get_own_backlog() {
+            LogBacklog::Normal => ((total_bytes as f64 / max_duration_s) as u64)
+                .max(self.snapshot_bytes_per_s)
+                .max(MIN_SNAPSHOT_BYTES_PER_S),
+            LogBacklog::Growing | LogBacklog::Excessive => u64::MAX,
+        };
         let header = create_header(context.log.get_last_position(), context);
         self.submit_job(JobKind::Write { header, files, bytes_per_s }, context);
     }
@@ -235,13 +288,17 @@ impl Checkpointer {
     ) {
         self.has_job = false;
         match result {
-            Ok(WrittenFiles { header, appended_ids }) => {
+            Ok(WrittenFiles { header, appended_files }) => {
+                if let Some(Checkpoint { progress: Some(progress), pending_files, .. }) =
+                    &mut self.checkpoint
+                {
+                    progress.written_file_count += ids.len() as u64;
+                    progress.pending_file_count = pending_files.get_file_count() as u64;
+                }
                 for id in ids {
-                    if appended_ids.contains(&id) {
-                        self.appended_ids.insert(id);
+                    self.obsolete.record_file(id, appended_files.get(&id).copied());
+                    if appended_files.contains_key(&id) {
                         context.count_event("snapshot_increment");
-                    } else {
-                        self.appended_ids.remove(&id);
                     }
                     self.files.insert(id, header);
                     context.record_snapshot_file(id, LogPosition(header.position));
@@ -254,7 +311,7 @@ impl Checkpointer {
                 self.files.retain(|id, _| !ids.contains(id));
                 // The checkpoint keeps its target and its other files, so that it ends although errors recur.
                 if let Some(checkpoint) = &mut self.checkpoint {
-                    checkpoint.pending_files = FileQueue::default();
+                    (checkpoint.pending_files, checkpoint.progress) = Default::default();
                     checkpoint.next_search_us = context.get_time_us() + RETRY_INTERVAL_US;
                 }
                 // A range may have been split since the job started. Its parts have no file, and depend on its own.

@@ -41,9 +41,10 @@ impl CheckpointTrigger {
         (self.limit_bytes - self.limit_bytes / 32 * u64::from(node.0 % 16)).max(1)
     }
 
-    /// Returns whether `node`, whose log has `log_bytes`, must start a checkpoint now.
-    pub fn take_due_checkpoint(&mut self, log_bytes: u64, node: NodeId) -> bool {
-        let deleted_bytes = self.peak_stored_bytes - self.stored_bytes;
+    /// Returns whether `node`, whose log has `log_bytes`, must start a checkpoint now. The obsolete bytes of
+    /// its snapshot files exceed their limit by `excess_bytes`, which is normal up to the increments of one checkpoint.
+    pub fn take_due_checkpoint(&mut self, log_bytes: u64, excess_bytes: u64, node: NodeId) -> bool {
+        let deleted_bytes = (self.peak_stored_bytes - self.stored_bytes).max(excess_bytes / 4);
         let is_due = std::mem::take(&mut self.is_requested)
             || log_bytes.max(deleted_bytes) > self.get_limit_bytes(node);
         if is_due {

@@ -11,7 +11,9 @@ use super::position_files::PositionRecorder;
 use super::salvage::SalvagedRange;
 use super::trust::LogMarker;
 use super::verification;
-use crate::job::{FileContent, FileUpdate, JobKind, JobOutcome, VerifiedFiles, WrittenFiles};
+use crate::job::{
+    AppendedFile, FileContent, FileUpdate, JobKind, JobOutcome, VerifiedFiles, WrittenFiles,
+};
 use crate::range::{Range, RemovedRange, SnapshotTarget};
 use crate::{Batch, Job, JobResult, StateDigest, SyncedBatch};
 
@@ -65,21 +67,26 @@ pub(super) fn write_files<F: FileSystem>(
     pause: &impl Fn(&Vec<u8>),
 ) -> Result<WrittenFiles, StorageError> {
     let mut snapshots = Snapshots::new(data.clone());
-    let (mut increments, mut appended_ids, mut replacements) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut increments, mut replica_sizes, mut replacements) =
+        (Vec::new(), Vec::new(), Vec::new());
     for FileUpdate { id, content, increment } in files {
+        let replica_bytes = increment.as_ref().map_or(0, |increment| increment.replica_bytes);
         match increment.and_then(|increment| increment.prepare_append(&snapshots, id.0, header)) {
             Some((point, chunks)) => {
                 increments.push((point, chunks.into_iter().inspect(pause)));
-                appended_ids.push(id);
+                replica_sizes.push((id, replica_bytes));
             }
             None => replacements.push((id.0, content.into_chunks().inspect(pause))),
         }
     }
-    snapshots.append(header, increments)?;
+    let sizes = replica_sizes.into_iter().zip(snapshots.append(header, increments)?);
+    let appended_files = sizes
+        .map(|((id, replica_bytes), file_bytes)| (id, AppendedFile { file_bytes, replica_bytes }))
+        .collect();
     if !replacements.is_empty() {
         snapshots.write(header, replacements)?;
     }
-    Ok(WrittenFiles { header, appended_ids })
+    Ok(WrittenFiles { header, appended_files })
 }
 
 /// Writes and verifies snapshots and computes digests, away from the core's thread.

@@ -10,7 +10,7 @@ use epochkv_storage::SnapshotHeader;
 use crate::job::{FileContent, FileUpdate, Increment};
 use crate::range::{Range, RangeTable};
 
-/// Small files share a group and its syncs, up to this count and until they reach this size. The disk holds the old and
+/// Small files share a group and its syncs, up to this count and until the replaced ones reach this size. The disk holds the old and
 /// the new files of a group at once.
 const MAX_GROUP_FILE_COUNT: usize = 256;
 const GROUP_TARGET_BYTES: u64 = 1 << 20;
@@ -49,7 +49,7 @@ pub(super) struct FileQueue {
     skipped_start: Option<Bytes>,
 }
 
-fn estimate_file_bytes(range: &Range) -> u64 {
+pub(super) fn estimate_file_bytes(range: &Range) -> u64 {
     range.data.durable.state.get_memory_use().stored_bytes
         + range.replica.get_log().get_payload_bytes() as u64
 }
@@ -79,24 +79,34 @@ impl FileQueue {
         Self { target, pending_files, ..Self::default() }
     }
 
+    pub fn get_file_count(&self) -> usize {
+        self.pending_files.len() + self.replaceable_files.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pending_files.is_empty() && self.replaceable_files.is_empty()
     }
 
     /// Returns the next files, unless none is left, and marks their ranges as clean. The previous group must be durable.
+    /// Each group costs a cycle of the core and a sync of the log, so one with increments spans replicas of `target_bytes`.
     /// A range that `is_installing` is left out. `find_appendable_header` gives the header of a file that may get an increment.
     pub fn take_group(
         &mut self,
         ranges: &mut RangeTable,
+        target_bytes: u64,
         is_installing: impl Fn(RangeId) -> bool,
         find_appendable_header: impl Fn(RangeId) -> Option<SnapshotHeader>,
     ) -> Option<FileGroup> {
         let mut group = FileGroup::default();
         while group.files.is_empty() && !self.is_empty() {
             match self.replaceable_files.is_empty() {
-                true => {
-                    self.add_replicas(&mut group, ranges, &is_installing, &find_appendable_header)
-                }
+                true => self.add_replicas(
+                    &mut group,
+                    ranges,
+                    target_bytes,
+                    &is_installing,
+                    &find_appendable_header,
+                ),
                 false => self.add_removed_ranges(&mut group, ranges, &is_installing),
             }
         }
@@ -107,13 +117,16 @@ impl FileQueue {
         &mut self,
         group: &mut FileGroup,
         ranges: &mut RangeTable,
+        target_bytes: u64,
         is_installing: impl Fn(RangeId) -> bool,
         find_appendable_header: impl Fn(RangeId) -> Option<SnapshotHeader>,
     ) {
+        let mut replaced_bytes = 0;
         while let Some(PendingFile { id, kind, start }) = self.pending_files.pop_if(|file| {
             matches!(file.kind, FileKind::RemovedRange(_))
                 || group.files.len() < MAX_GROUP_FILE_COUNT
-                    && group.total_bytes < GROUP_TARGET_BYTES
+                    && group.total_bytes < target_bytes.max(GROUP_TARGET_BYTES)
+                    && replaced_bytes < GROUP_TARGET_BYTES
         }) {
             if let FileKind::RemovedRange(epoch_number) = kind {
                 if self.skipped_start.as_ref().is_none_or(|skipped| *skipped < start) {
@@ -126,6 +139,7 @@ impl FileQueue {
                 let replica_bytes = estimate_file_bytes(range);
                 let increment = find_appendable_header(id)
                     .and_then(|header| Increment::from_replica(range, header, replica_bytes));
+                replaced_bytes += if increment.is_some() { 0 } else { replica_bytes };
                 let content = FileContent::from_replica(range);
                 group.files.push(FileUpdate { id, content, increment });
                 group.total_bytes += replica_bytes;

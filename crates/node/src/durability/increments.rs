@@ -7,12 +7,13 @@ use epochkv_storage::{AppendPoint, FileSystem, SnapshotHeader, Snapshots};
 use crate::job::{FileContent, Increment};
 use crate::range::{Range, SnapshotTarget};
 
-/// A file may grow to a size within these bounds, in percent of its replica's. Each base draws its own limit, so that
-/// the files of ranges with equal write rates are replaced by different checkpoints.
-const MIN_FILE_PERCENT: u64 = 125;
-const MAX_FILE_PERCENT: u64 = 175;
+/// The largest size of a file, in percent of its replica's. One thread loads it at a start, so a busy range must not take
+/// all of the node's [`super::obsolete_bytes::ObsoleteBytes`].
+const MAX_FILE_PERCENT: u64 = 300;
 /// A larger increment saves too few writes to be worth its memory and its time at a start.
 const MAX_INCREMENT_PERCENT: u64 = 50;
+/// The padding and the trailers of an increment.
+const OVERHEAD_SECTOR_COUNT: u64 = 3;
 
 impl Increment {
     /// Returns the changes of `range` since its file, which has `previous_header`, unless a delta would be incomplete.
@@ -38,11 +39,10 @@ impl Increment {
         header: SnapshotHeader,
     ) -> Option<(AppendPoint, Vec<Vec<u8>>)> {
         let point = snapshots.find_append_point(id, self.previous_header, header)?;
-        let file_percent =
-            MIN_FILE_PERCENT + point.get_base_salt() % (MAX_FILE_PERCENT - MIN_FILE_PERCENT + 1);
-        let mut remaining_bytes = (self.replica_bytes * file_percent / 100)
-            .checked_sub(point.get_file_size() + 2 * F::SECTOR_SIZE as u64)?
-            .min(self.replica_bytes * MAX_INCREMENT_PERCENT / 100);
+        let mut remaining_bytes = (self.replica_bytes * MAX_FILE_PERCENT / 100)
+            .checked_sub(point.get_file_size())?
+            .min(self.replica_bytes * MAX_INCREMENT_PERCENT / 100)
+            .checked_sub(OVERHEAD_SECTOR_COUNT * F::SECTOR_SIZE as u64)?;
         let chunks = FileContent::Replica(self.parts).into_chunks().map(|chunk| {
             remaining_bytes = remaining_bytes.checked_sub(chunk.len() as u64)?;
             Some(chunk)

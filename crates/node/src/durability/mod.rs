@@ -13,6 +13,7 @@ mod file_queue;
 mod increments;
 mod log_summary;
 mod migration;
+mod obsolete_bytes;
 mod parallel;
 mod position_files;
 mod recovery;

@@ -90,7 +90,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     let Replayed {
         mut node,
         mut files,
-        mut appended_ids,
+        mut appended_files,
         rejected_files,
         lost,
         remnants,
@@ -103,8 +103,8 @@ pub(crate) fn recover_node<F: FileSystem>(
 
     Snapshots::new(data.clone()).remove_temporary_files()?;
     // The next checkpoint relies on the increments that this start has found.
-    appended_ids.retain(|id| files.contains_key(id));
-    Snapshots::new(data.clone()).sync_files(appended_ids.iter().map(|id| id.0))?;
+    appended_files.retain(|id, _| files.contains_key(id));
+    Snapshots::new(data.clone()).sync_files(appended_files.keys().map(|id| id.0))?;
     // A crash before the first batch is synced leaves these files missing, which the next start treats alike.
     if !lost.is_empty() || !rejected_files.is_empty() {
         (remnants.into_iter().try_for_each(|remnant| remnant.write_file(&data)))
@@ -141,7 +141,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     for range in node.ranges.iter_mut() {
         range.data.is_quarantined = range.replica.get_trust() == DiskTrust::Unusable;
     }
-    node.checkpointer = Checkpointer::new(files, appended_ids);
+    node.checkpointer = Checkpointer::new(files, appended_files);
     node.checkpointer.request_missing_boots(&summary, &mut node.ranges);
     if let Some(position) = salvage_position {
         node.context.log.record_batch(LogPosition(position), 0);
@@ -189,7 +189,7 @@ fn save_replicas<F: FileSystem>(
         range.replica.lower_trust(DiskTrust::Unusable);
     }
     let mut queue = FileQueue::search_files(&node.ranges, LogPosition(u64::MAX));
-    while let Some(group) = queue.take_group(&mut node.ranges, |_| false, |_| None) {
+    while let Some(group) = queue.take_group(&mut node.ranges, 0, |_| false, |_| None) {
         files.extend(group.files.iter().map(|file| (file.id, header)));
         write_files(data, header, group.files, &|_| ())?;
     }

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use super::OpenError;
 use super::checkpoint::Checkpointer;
 use super::deferred_records::DeferredRecords;
+use super::file_queue::estimate_file_bytes;
 use super::log_summary::LogSummary;
 use super::migration::migrate_snapshot;
 use super::parallel::{LogWindows, map_in_parallel};
@@ -18,6 +19,7 @@ use super::set_aside::SetAsideFiles;
 use super::snapshot_reader::{LoadedFile, SnapshotContent, load_file};
 use crate::context::NodeContext;
 use crate::format::{LogRecord, Metadata, SnapshotPart};
+use crate::job::AppendedFile;
 use crate::log_buffer::LogBuffer;
 use crate::range::{RangeTable, RemovedRange, ReplayedClosings, SnapshotBuilder, SnapshotError};
 use crate::{ClusterVersion, NodeConfig, Time};
@@ -47,8 +49,8 @@ pub(super) struct Replayed {
     pub node: RecoveredNode,
     /// The files that the replicas are based on.
     pub files: BTreeMap<RangeId, SnapshotHeader>,
-    /// The ranges whose file has increments.
-    pub appended_ids: BTreeSet<RangeId>,
+    /// Those of them that have increments.
+    pub appended_files: BTreeMap<RangeId, AppendedFile>,
     /// The other snapshot files, with the reason.
     pub rejected_files: BTreeMap<RangeId, String>,
     /// The ranges whose replica is lost, with the reason, unless the log records that loss already.
@@ -64,7 +66,7 @@ pub(super) struct Replayed {
 struct Replay {
     node: RecoveredNode,
     files: BTreeMap<RangeId, SnapshotHeader>,
-    appended_ids: BTreeSet<RangeId>,
+    appended_files: BTreeMap<RangeId, AppendedFile>,
     rejected_files: BTreeMap<RangeId, String>,
     remnants: Vec<SalvagedRange>,
     commits: LoggedCommits,
@@ -108,7 +110,7 @@ pub(super) fn replay_directory<F: FileSystem>(
             LogBuffer::new(F::SECTOR_SIZE),
         )),
         files: BTreeMap::new(),
-        appended_ids: BTreeSet::new(),
+        appended_files: BTreeMap::new(),
         rejected_files: BTreeMap::new(),
         remnants: Vec::new(),
         commits: LoggedCommits::default(),
@@ -140,7 +142,7 @@ impl Replay {
         file: Result<LoadedFile, OpenError>,
         summary: &LogSummary,
     ) -> Result<(), OpenError> {
-        let LoadedFile { header, content, damage, has_increments } = match file {
+        let LoadedFile { header, content, damage, appended_size } = match file {
             Err(OpenError::Storage(error)) if error.is_damage() => {
                 self.rejected_files.insert(id, error.to_string());
                 return Ok(());
@@ -180,9 +182,13 @@ impl Replay {
         }
         let Some(defect) = defect else {
             self.files.insert(id, header);
-            self.appended_ids.extend(has_increments.then_some(id));
             if let Some(range) = ranges.find_mut(id) {
                 range.record_file_state();
+                let replica_bytes = estimate_file_bytes(range);
+                (self.appended_files).extend(
+                    appended_size
+                        .map(|file_bytes| (id, AppendedFile { file_bytes, replica_bytes })),
+                );
             }
             self.covered_positions.insert(id, LogPosition(header.position));
             return Ok(());
@@ -507,7 +513,7 @@ impl Replay {
             }
             lost.insert(id, defect.reason);
         }
-        let Self { mut node, files, appended_ids, rejected_files, remnants, commits, .. } = self;
+        let Self { mut node, files, appended_files, rejected_files, remnants, commits, .. } = self;
         // Without these, a node that has lost its log would join any cluster, and its epochs would supersede that
         // cluster's.
         let mut metadata = node.context.get_metadata().clone();
@@ -530,6 +536,15 @@ impl Replay {
                 summary.last_position, header.position
             )
         }));
-        Replayed { node, files, appended_ids, rejected_files, lost, remnants, commits, log_damage }
+        Replayed {
+            node,
+            files,
+            appended_files,
+            rejected_files,
+            lost,
+            remnants,
+            commits,
+            log_damage,
+        }
     }
 }

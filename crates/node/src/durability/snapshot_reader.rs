@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use epochkv_consensus::{KeyInterval, RangeId};
 use epochkv_kv::{LostRecords, RestoredRecord, Store};
-use epochkv_storage::{FileSystem, SnapshotChunks, SnapshotHeader, Snapshots, StorageError};
+use epochkv_storage::{FileSystem, SnapshotChunks, SnapshotHeader, Snapshots};
 
 use super::OpenError;
 use super::salvage::Defect;
@@ -15,17 +15,31 @@ use crate::range::{RemovedRange, SnapshotBuilder, SnapshotError};
 pub(super) enum SnapshotContent {
     Replica(Box<SnapshotBuilder>),
     RemovedRange(RemovedRange),
-    /// The records of a file whose first chunk is lost, and with it the epoch.
+    /// The records of a file whose last section has lost its first chunk, and with it the epoch.
     Records(Store),
 }
 
-type Chunk = Result<Vec<u8>, StorageError>;
+impl SnapshotContent {
+    /// Returns what an increment continues. Its header and entries replace the previous ones, and its state is a delta.
+    fn into_records(mut self) -> Self {
+        Self::Records(self.find_store_mut().map_or_else(|| Store::new(0), std::mem::take))
+    }
+
+    fn find_store_mut(&mut self) -> Option<&mut Store> {
+        match self {
+            Self::Replica(snapshot) => Some(snapshot.get_store_mut()),
+            Self::RemovedRange(_) => None,
+            Self::Records(store) => Some(store),
+        }
+    }
+}
 
 /// A snapshot file whose header is sound.
 pub(super) struct LoadedFile {
-    /// That of the last section in `content`.
+    /// That of the last section.
     pub header: SnapshotHeader,
-    pub has_increments: bool,
+    /// The size of the file, if it has increments.
+    pub appended_size: Option<u64>,
     pub content: Option<SnapshotContent>,
     /// What `content` lacks.
     pub damage: Option<Defect>,
@@ -46,25 +60,12 @@ pub(super) fn load_file<F: FileSystem>(
     match load_snapshot(snapshots.read_uncached(id.0)?) {
         Err(OpenError::Storage(error)) if error.is_damage() => {
             let mut defect = Defect::new(error);
-            let (_, mut chunks) = snapshots.read(id.0)?;
-            let mut header = chunks.select_section(0);
-            let mut content = match id {
+            let (header, mut chunks) = snapshots.read(id.0)?;
+            let content = match id {
                 RangeId::CONFIGURATION => None,
                 _ => salvage_snapshot(&mut chunks, &mut defect)?,
             };
-            for index in 1..=chunks.get_increment_count() {
-                let increment_header = chunks.select_section(index);
-                // A lost chunk of an increment would leave outdated records among the later ones.
-                let Ok(increment) = chunks.by_ref().collect::<Result<Vec<_>, _>>() else { break };
-                load_increment(&mut content, increment.into_iter().map(Ok))?;
-                header = increment_header;
-            }
-            Ok(LoadedFile {
-                header,
-                has_increments: chunks.get_increment_count() > 0,
-                content,
-                damage: Some(defect),
-            })
+            Ok(LoadedFile { header, appended_size: None, content, damage: Some(defect) })
         }
         result => result,
     }
@@ -74,51 +75,24 @@ pub(super) fn load_file<F: FileSystem>(
 fn load_snapshot<F: FileSystem>(
     (header, mut chunks): (SnapshotHeader, SnapshotChunks<F>),
 ) -> Result<LoadedFile, OpenError> {
-    let increment_count = chunks.get_increment_count();
-    chunks.select_section(0);
-    let mut content = Some(load_base(&mut chunks)?);
-    for index in 1..=increment_count {
-        chunks.select_section(index);
-        load_increment(&mut content, &mut chunks)?;
-    }
-    Ok(LoadedFile { header, has_increments: increment_count > 0, content, damage: None })
-}
-
-/// Applies the `chunks` of an increment to the `content` of the sections before it.
-fn load_increment(
-    content: &mut Option<SnapshotContent>,
-    chunks: impl Iterator<Item = Chunk>,
-) -> Result<(), OpenError> {
-    for chunk in chunks {
-        match (postcard::from_bytes(&chunk?)?, &mut *content) {
-            (
-                SnapshotChunk::Replica(SnapshotPart::Header(header)),
-                Some(SnapshotContent::Replica(snapshot)),
-            ) => snapshot.start_increment(*header),
-            (chunk @ SnapshotChunk::Replica(SnapshotPart::State(_)), _) => {
-                add_chunk(content, chunk)?
-            }
-            // The records of a base without an epoch are no replica's state.
-            (_, Some(SnapshotContent::Records(_))) => {}
-            (chunk, _) => add_chunk(content, chunk)?,
-        }
-    }
-    Ok(())
-}
-
-fn load_base(chunks: impl Iterator<Item = Chunk>) -> Result<SnapshotContent, OpenError> {
     let mut content = None;
-    for chunk in chunks {
-        let bytes = chunk?;
-        let (chunk, rest) = postcard::take_from_bytes(&bytes)?;
-        add_chunk(&mut content, chunk)?;
-        if let Some(SnapshotContent::RemovedRange(removed)) = &mut content
-            && !rest.is_empty()
-        {
-            removed.split = Some(postcard::from_bytes(rest)?);
+    for index in 0..=chunks.get_increment_count() {
+        chunks.select_section(index);
+        content = content.map(SnapshotContent::into_records);
+        for chunk in &mut chunks {
+            let bytes = chunk?;
+            let (chunk, rest) = postcard::take_from_bytes(&bytes)?;
+            add_chunk(&mut content, chunk)?;
+            if let Some(SnapshotContent::RemovedRange(removed)) = &mut content
+                && !rest.is_empty()
+            {
+                removed.split = Some(postcard::from_bytes(rest)?);
+            }
         }
     }
-    Ok(content.ok_or(SnapshotError::Incomplete)?)
+    let content = Some(content.ok_or(SnapshotError::Incomplete)?);
+    let appended_size = (chunks.get_increment_count() > 0).then(|| chunks.get_file_size());
+    Ok(LoadedFile { header, appended_size, content, damage: None })
 }
 
 fn add_chunk(
@@ -129,6 +103,14 @@ fn add_chunk(
         (SnapshotChunk::Replica(SnapshotPart::Header(header)), None) => {
             *content =
                 Some(SnapshotContent::Replica(Box::new(SnapshotBuilder::new(*header, None)?)));
+        }
+        (
+            SnapshotChunk::Replica(SnapshotPart::Header(header)),
+            Some(SnapshotContent::Records(store)),
+        ) => {
+            let mut snapshot = Box::new(SnapshotBuilder::new(*header, None)?);
+            std::mem::swap(snapshot.get_store_mut(), store);
+            *content = Some(SnapshotContent::Replica(snapshot));
         }
         (SnapshotChunk::RemovedRange { epoch_number }, None) => {
             let removed = RemovedRange { epoch_number, ..Default::default() };
@@ -146,45 +128,87 @@ fn add_chunk(
     Ok(())
 }
 
-/// Loads the sound chunks of the base of a damaged file of a key range, and adds the keys of the others to `defect`.
-fn salvage_snapshot(
-    chunks: impl Iterator<Item = Chunk>,
+/// Loads the sound chunks of a damaged file of a key range, and adds the keys of the base's other chunks to `defect`. The
+/// keys of an increment's lost chunk keep their earlier state.
+fn salvage_snapshot<F: FileSystem>(
+    chunks: &mut SnapshotChunks<F>,
     defect: &mut Defect,
 ) -> Result<Option<SnapshotContent>, OpenError> {
-    let (mut content, mut is_damaged, mut follows_gap) = (None, false, false);
-    let mut lost_records = LostRecords::default();
-    // The chunks hold the keys in order, and then the request records. `None` once those have started.
-    let mut next_key = Some(Bytes::new());
-    for chunk in chunks {
-        let Ok(chunk) = chunk else {
-            (is_damaged, follows_gap) = (true, true);
-            lost_records.add_lost_chunk();
-            content.get_or_insert(SnapshotContent::Records(Store::new(0)));
-            continue;
-        };
-        let chunk = postcard::from_bytes(&chunk)?;
-        if let SnapshotChunk::Replica(SnapshotPart::State(state)) = &chunk {
-            let (keys, has_requests) = inspect_chunk(state, &mut lost_records)?;
-            if let Some(start) =
-                next_key.clone().filter(|_| follows_gap && !Store::is_first_chunk(state))
-            {
-                let end = keys.as_ref().map(|(first, _)| first.clone());
-                defect.missing_keys.push(KeyInterval { start, end });
+    let mut content: Option<SnapshotContent> = None;
+    for index in 0..=chunks.get_increment_count() {
+        chunks.select_section(index);
+        let DamagedSection { sound_chunks, lost_keys, mut lost_records } =
+            DamagedSection::read(chunks)?;
+        content = content.map(SnapshotContent::into_records);
+        if let Some(store) = content.as_mut().and_then(SnapshotContent::find_store_mut) {
+            let mut total = store.find_lost_records().cloned().unwrap_or_default();
+            total.add_increment(std::mem::take(&mut lost_records), lost_keys);
+            // An absent key that a lost chunk has created must not get the version floor of a later purge.
+            store.set_lost_records(total);
+        } else {
+            defect.missing_keys = lost_keys;
+            if !matches!(sound_chunks.first(), Some(Some(_))) {
+                content = Some(SnapshotContent::Records(Store::new(0)));
             }
-            next_key = keys.map(|(_, last)| [&last[..], &[0]].concat().into()).or(next_key);
-            (next_key, follows_gap) = (next_key.filter(|_| !has_requests), false);
-        } else if is_damaged {
-            // Entries after a lost chunk would leave a gap in their lane.
-            continue;
         }
-        add_chunk(&mut content, chunk)?;
+        for chunk in sound_chunks.into_iter().flatten() {
+            add_chunk(&mut content, chunk)?;
+        }
+        if let Some(store) = content.as_mut().and_then(SnapshotContent::find_store_mut)
+            && let Some(lost) =
+                (index == 0).then_some(lost_records).or(store.find_lost_records().cloned())
+        {
+            store.set_lost_records(lost);
+        }
     }
-    if let Some(SnapshotContent::Replica(snapshot)) = &mut content {
-        snapshot.get_store_mut().set_lost_records(lost_records);
-    }
-    let lost_start = next_key.filter(|_| follows_gap);
-    defect.missing_keys.extend(lost_start.map(|start| KeyInterval { start, end: None }));
     Ok(content)
+}
+
+/// The base or an increment of a damaged file.
+#[derive(Default)]
+struct DamagedSection {
+    /// `None` stands for lost chunks.
+    sound_chunks: Vec<Option<SnapshotChunk>>,
+    /// The keys that the lost chunks may have held.
+    lost_keys: Vec<KeyInterval>,
+    lost_records: LostRecords,
+}
+
+impl DamagedSection {
+    fn read<F: FileSystem>(chunks: &mut SnapshotChunks<F>) -> Result<Self, OpenError> {
+        let (mut section, mut is_damaged, mut follows_gap) = (Self::default(), false, false);
+        // The chunks hold the keys in order, and then the request records. `None` once those have started.
+        let mut next_key = Some(Bytes::new());
+        for chunk in chunks {
+            let Ok(chunk) = chunk else {
+                (is_damaged, follows_gap) = (true, true);
+                section.lost_records.add_lost_chunk();
+                section.sound_chunks.push(None);
+                continue;
+            };
+            let chunk = postcard::from_bytes(&chunk)?;
+            if let SnapshotChunk::Replica(SnapshotPart::State(state)) = &chunk {
+                let (keys, has_requests) = inspect_chunk(state, &mut section.lost_records)?;
+                follows_gap &= !Store::is_first_chunk(state);
+                // A chunk of a sparse delta can be empty, and then does not limit the gap.
+                if (keys.is_some() || has_requests) && std::mem::take(&mut follows_gap) {
+                    let end = keys.as_ref().map(|(first, _)| first.clone());
+                    section
+                        .lost_keys
+                        .extend(next_key.clone().map(|start| KeyInterval { start, end }));
+                }
+                next_key = keys.map(|(_, last)| [&last[..], &[0]].concat().into()).or(next_key);
+                next_key = next_key.filter(|_| !has_requests);
+            } else if is_damaged {
+                // Entries after a lost chunk would leave a gap in their lane.
+                continue;
+            }
+            section.sound_chunks.push(Some(chunk));
+        }
+        let lost_start = next_key.filter(|_| follows_gap);
+        section.lost_keys.extend(lost_start.map(|start| KeyInterval { start, end: None }));
+        Ok(section)
+    }
 }
 
 /// Returns the first and the last key of a store's `chunk`, and whether it has request records or fingerprints. It also

@@ -403,6 +403,7 @@ pub(crate) enum PeerMessage<M = Message> {
     Transactions(TransactionBatch),
     MoveCheck(RangeId, MoveCheck),
     Durations(DurationMessage),
+    LogBacklog(LogBacklog),
 }
 
 /// Since cluster version 5. Lets a member find when the durations of keys end for the other members. `boot` is the asker's.
@@ -425,6 +426,17 @@ pub(crate) struct DurationQuery {
     pub range: RangeId,
     pub key: Bytes,
     pub deadline_ms: u64,
+}
+
+/// Since cluster version 5. How far the sender's checkpoint is behind the growth of its write-ahead log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LogBacklog {
+    #[default]
+    Normal,
+    /// Donors start no further snapshot for the sender.
+    Growing,
+    /// The ranges in which the sender votes also admit no write.
+    Excessive,
 }
 
 /// Since cluster version 5. Lets a sealer find a move of its range that every member has forgotten.

@@ -220,7 +220,7 @@ impl Capacity {
             || self.resident_percent >= MAX_RESIDENT_PERCENT
     }
 
-    pub fn get_disk_limit_bytes(&self) -> u64 {
+    fn get_disk_limit_bytes(&self) -> u64 {
         if self.is_disk_full { 0 } else { self.disk_limit_bytes.unwrap_or(u64::MAX) }
     }
 

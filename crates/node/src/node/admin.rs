@@ -219,7 +219,8 @@ impl Node {
 
     /// Takes the free disk space beyond the size at which the disk is full. It limits the replicas that move here.
     pub fn record_disk_headroom(&mut self, headroom_bytes: u64) {
-        self.context.record_disk_headroom(headroom_bytes);
+        // Checkpoints free the obsolete bytes of snapshot files as the replicas arrive.
+        self.context.record_disk_headroom(self.checkpointer.record_disk_headroom(headroom_bytes));
     }
 
     /// Takes the resident memory of the process and its limit. The node counts as full before it reaches that limit.

@@ -382,6 +382,10 @@ impl Node {
                 }
             }
             PeerMessage::ExemptRecords => self.context.set_receiving_exempt_records(true),
+            PeerMessage::LogBacklog(backlog) => {
+                let now_us = self.context.get_time_us();
+                self.context.log_backlogs.record_peer_backlog(sender, backlog, now_us)
+            }
             PeerMessage::ReserveExhausted => self.context.record_exhausted_peer(sender),
             PeerMessage::FetchDirectory { since_version } => {
                 self.configuration.handle_directory_fetch(sender, since_version, &mut self.context)

@@ -393,6 +393,7 @@ impl Node {
             context,
         );
         let log = context.log.take_batch();
+        checkpointer.update_log_backlog(context);
         checkpointer.start_snapshots(ranges, |id| catch_ups.is_installing(id), context);
         let batch = context.outbox.close_batch(log, context.log.get_last_position());
         context.links.start_sync();

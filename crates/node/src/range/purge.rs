@@ -37,6 +37,13 @@ impl Range {
         context.get_capacity().find_fullest(context.get_own_id(), is_voter)
     }
 
+    /// Returns whether a further write could take the write-ahead log of a voter beyond its bound.
+    pub fn has_voter_with_log_backlog(&self, context: &NodeContext) -> bool {
+        context.log_backlogs.has_excessive_voter(context.get_own_id(), |node| {
+            self.data.find_member(node).is_some_and(|index| self.data.named_members.contains(index))
+        })
+    }
+
     /// Returns whether the range is too large, and a purge would do more about that than a split.
     pub(super) fn is_oversized_by_tombstones(&self, context: &NodeContext) -> bool {
         self.data.durable.state.get_memory_use().stored_bytes

@@ -123,12 +123,6 @@ impl SnapshotBuilder {
         })
     }
 
-    /// Starts an increment of a snapshot file. Its `header` and entries replace the previous ones, and its state is a delta.
-    pub fn start_increment(&mut self, header: ReplicaHeader) {
-        self.log = EpochLog::from_header(header.log.clone());
-        self.header = header;
-    }
-
     pub fn add_part(&mut self, part: SnapshotPart) -> Result<(), SnapshotError> {
         match part {
             SnapshotPart::Header(_) => return Err(SnapshotError::Incomplete),

@@ -231,7 +231,9 @@ impl RequestRouter {
         command: &Command,
         context: &NodeContext,
     ) -> Result<(), Refusal> {
-        if !Admission::admits_write(range.replica.get_log(), context.get_settings()) {
+        if !Admission::admits_write(range.replica.get_log(), context.get_settings())
+            || range.has_voter_with_log_backlog(context)
+        {
             return Err(Refusal::Overloaded);
         }
         range.check_queue(&command.key)?;

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use crate::Channel;
 use crate::background_budget::scale_by_delay;
 use crate::context::NodeContext;
-use crate::format::{HeldState, PeerMessage, SnapshotParts, StreamItem};
+use crate::format::{HeldState, LogBacklog, PeerMessage, SnapshotParts, StreamItem};
 use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
 use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item};
 
@@ -184,7 +184,13 @@ impl Donor {
                     peer.get_buffered_bytes(Channel::Bulk) < SNAPSHOT_WINDOW_BYTES
                 })
             };
-            let ready = self.queues.iter_mut().filter(|(node, _)| has_capacity(**node));
+            // The follower's checkpoint cannot end before a snapshot that has started.
+            let has_log_space = |node, queue: &SnapshotQueue| {
+                context.log_backlogs.get_peer_backlog(node) == LogBacklog::Normal
+                    || queue.snapshots.values().next().is_some_and(|first| first.parts.is_some())
+            };
+            let ready = (self.queues.iter_mut())
+                .filter(|(node, queue)| has_capacity(**node) && has_log_space(**node, queue));
             let heads =
                 ready.filter_map(|(_, queue)| Some((*queue.snapshots.keys().next()?, queue)));
             let Some((number, queue)) = heads.min_by_key(|&(number, _)| number) else { break };

@@ -9,6 +9,7 @@ use epochkv_node::{Job, Request, Response, Settings, salvage_directories};
 use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem, Snapshots};
 
 use super::Process;
+use crate::last_copies::Cluster;
 
 const KEY_COUNT: u64 = 400;
 const VALUE_SIZE: usize = 1_000;
@@ -273,8 +274,8 @@ fn disk_without_spare_space_loses_its_increments() {
 }
 
 #[test]
-fn running_node_replaces_a_file_with_a_damaged_base_record_or_trailer() {
-    for distance_from_end in [10, 5_000, DATA_BYTES / 2] {
+fn running_node_replaces_a_file_with_a_damaged_base_or_increment() {
+    for distance_from_end in [5_000, DATA_BYTES / 2] {
         let mut fixture = Fixture::new();
         fixture.write_increments(1);
         fixture.damage_file(fixture.get_file_size() - distance_from_end);
@@ -287,17 +288,135 @@ fn running_node_replaces_a_file_with_a_damaged_base_record_or_trailer() {
 
 #[test]
 fn start_discards_a_replica_whose_required_increment_is_damaged() {
-    for distance_from_end in [10, 5_000] {
-        let mut fixture = Fixture::new();
-        fixture.write_increments(2);
-        fixture.damage_file(fixture.get_file_size() - distance_from_end);
-        // The state of the first increment remains.
-        let (outdated_count, missing_count) = fixture.count_salvage_differences();
-        assert!((1..40).contains(&outdated_count), "{outdated_count} outdated keys");
-        assert_eq!(missing_count, 0);
-        fixture.restart();
-        assert_eq!(fixture.process.get_counter("replica_lost"), 1);
+    let mut fixture = Fixture::new();
+    fixture.write_increments(2);
+    fixture.damage_file(fixture.get_file_size() - 5_000);
+    let (outdated_count, missing_count) = fixture.count_salvage_differences();
+    assert!((1..40).contains(&outdated_count), "{outdated_count} outdated keys");
+    assert_eq!(missing_count, 0);
+    fixture.restart();
+    assert_eq!(fixture.process.get_counter("replica_lost"), 1);
+}
+
+#[test]
+fn one_damaged_copy_of_a_trailer_costs_nothing() {
+    let mut fixture = Fixture::new();
+    for increment_count in 1..=2 {
+        fixture.write_until_checkpoint();
+        assert_eq!(fixture.count_increments(), increment_count);
     }
+    fixture.damage_file(fixture.get_file_size() - 10);
+    fixture.check_restart();
+    fixture.write_until_checkpoint();
+    assert_eq!(fixture.count_increments(), 0);
+    fixture.check_restart();
+}
+
+/// The first of three increments loses its header, its records or both of its trailers.
+#[test]
+fn salvage_loses_only_the_writes_of_a_damaged_chunk_of_an_increment() {
+    let sector_size = MemoryFileSystem::SECTOR_SIZE as u64;
+    for damage_index in 0..3 {
+        let mut fixture = Fixture::new();
+        let (start_offset, base_values) =
+            (fixture.get_file_size(), fixture.expected_values.clone());
+        fixture.write_increments(1);
+        let (end_offset, first_values) = (fixture.get_file_size(), fixture.expected_values.clone());
+        (0..2).for_each(|_| fixture.write_until_checkpoint());
+        assert_eq!(fixture.count_increments(), 3);
+        let offsets: [&[u64]; 3] = [
+            &[start_offset + 14],
+            &[end_offset - 5_000],
+            &[end_offset - 10, end_offset - sector_size - 10],
+        ];
+        offsets[damage_index].iter().for_each(|&offset| fixture.damage_file(offset));
+        let ranges = salvage_directories(std::slice::from_ref(&fixture.data), false).unwrap();
+        assert!(ranges.len() == 1 && ranges[0].description.defect.is_some());
+        assert_eq!(ranges[0].description.intervals, [Default::default()]);
+        let mut later_count = 0;
+        for (key, expected) in &fixture.expected_values {
+            let value = ranges[0].store.get(key).value;
+            later_count += usize::from(*expected != first_values[key]);
+            let may_be_outdated = damage_index > 0 && *expected == first_values[key];
+            let is_outdated = may_be_outdated && value == base_values[key];
+            assert!(value == *expected || is_outdated, "key {key:?}, damage_index {damage_index}");
+        }
+        assert!(later_count > 40, "{later_count} keys in the later increments");
+    }
+}
+
+/// A write that is replayed on the earlier value would get a version under which the key has had another value.
+#[test]
+fn salvage_replays_no_write_on_a_key_that_a_lost_chunk_may_have_changed() {
+    let mut fixture = Fixture::new();
+    fixture.settings.max_log_bytes = 5 * DATA_BYTES;
+    fixture.check_restart();
+    let mut indexes = (0..12 * KEY_COUNT).cycle();
+    let mut write_keys = |fixture: &mut Fixture, count| {
+        let writes = Vec::from_iter(
+            indexes.by_ref().take(count).map(|index| fixture.create_write(index, false)),
+        );
+        fixture.run_step(writes);
+        fixture.run_idle_seconds(25);
+    };
+    // The range grows until an increment can have many chunks, and the last of these checkpoints replaces the file.
+    (0..3).for_each(|_| write_keys(&mut fixture, 4 * KEY_COUNT as usize));
+    fixture.settings.max_log_bytes = MAX_LOG_BYTES;
+    fixture.check_restart();
+    fixture.write_until_checkpoint();
+    let start_offset = fixture.get_file_size();
+    write_keys(&mut fixture, 2 * KEY_COUNT as usize);
+    let (key, end_offset) = (Bytes::from("key-0400"), fixture.get_file_size());
+    let lost_value = fixture.expected_values[&key].clone().unwrap();
+    let writes = [KEY_COUNT, 3 * KEY_COUNT].map(|index| fixture.create_write(index, false));
+    fixture.run_step(writes);
+    fixture.run_idle_seconds(1);
+    let salvage_store =
+        |data| salvage_directories(std::slice::from_ref(data), false).unwrap().remove(0).store;
+    let intact = salvage_store(&fixture.data);
+
+    let mut increment = vec![0; (end_offset - start_offset) as usize];
+    fixture
+        .data
+        .open_file(NAME, Caching::Buffered)
+        .unwrap()
+        .read_at(start_offset, &mut increment)
+        .unwrap();
+    let offset = increment.windows(VALUE_SIZE).position(|bytes| bytes == lost_value).unwrap();
+    fixture.damage_file(start_offset + offset as u64);
+    let damaged = salvage_store(&fixture.data);
+    assert_eq!(damaged.get(&key).version + 2, intact.get(&key).version);
+    assert_eq!(damaged.get(b"key-1200"), intact.get(b"key-1200"));
+}
+
+/// The file of a rolled-back directory may hold writes of another history, which no delta would remove.
+#[test]
+fn full_image_makes_the_next_checkpoint_replace_the_file() {
+    let mut cluster = Cluster::start(3, 3, 100_000);
+    let run_checkpoint = |cluster: &mut Cluster| {
+        let checkpoint_count = cluster.get_counter(2, "checkpoint");
+        while cluster.get_counter(2, "checkpoint") == checkpoint_count {
+            cluster.put_value("small", &[1; 5_000]);
+            cluster.run_for(1);
+        }
+    };
+    let count_increments = |cluster: &Cluster, index: usize| {
+        let snapshots = Snapshots::new(cluster.machines[index].data.clone());
+        snapshots.read(1).unwrap().1.get_increment_count()
+    };
+    cluster.put_value("large", &[2; 900_000]);
+    (0..4).for_each(|_| run_checkpoint(&mut cluster));
+    let older_copy = cluster.machines[2].data.create_deep_copy();
+    cluster.put_value("small", b"");
+    cluster.machines[2].data = older_copy;
+    assert!(count_increments(&cluster, 2) > 0);
+    // Only the logged image exceeds this limit.
+    cluster.settings.max_log_bytes = 800_000;
+    cluster.start_node(2);
+    cluster.run_for(10);
+    assert_eq!(cluster.get_counter(2, "quarantined_replica_replaced"), 2);
+    assert_ne!(cluster.get_counter(2, "checkpoint"), 0);
+    assert_eq!(cluster.get_counter(2, "snapshot_increment"), 0);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod damaged_files;
 mod disk_space;
 mod increments;
 mod last_frame;
+mod log_bound;
 mod markers;
 mod migration;
 mod parallel_recovery;

@@ -1,0 +1,70 @@
+//! The size of the write-ahead log while the writes are faster than the checkpoints.
+
+use epochkv_control::ConfigCommand;
+use epochkv_kv::{Command, Condition, Operation};
+use epochkv_node::{Request, Response};
+use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem};
+
+use crate::last_copies::Cluster;
+
+const MAX_LOG_BYTES: u64 = 8 << 20;
+const MAX_SEGMENT_BYTES: u64 = 2 * MAX_LOG_BYTES + (32 << 20);
+const RANGE_COUNT: u64 = 8;
+/// One value per step is 25 MB/s.
+const VALUE_SIZE: usize = 250_000;
+
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::start(3, 3, MAX_LOG_BYTES);
+    let keys = (1..RANGE_COUNT).map(|index| index.to_string().into()).collect();
+    cluster.run_request(Request::Configure(ConfigCommand::Split { keys, reason: "test".into() }));
+    cluster.run_for(5);
+    cluster
+}
+
+fn measure_segments(data: &MemoryFileSystem) -> u64 {
+    let names = data.list_files().unwrap().into_iter().filter(|name| name.ends_with(".segment"));
+    names.map(|name| data.open_file(&name, Caching::Buffered).unwrap().get_size().unwrap()).sum()
+}
+
+/// Sends a put to the first node in each of `step_count` steps, and checks the logs. Returns the count of applied puts.
+fn run_load(cluster: &mut Cluster, step_count: u64) -> usize {
+    let run_step = |index: u64| {
+        let (value, condition) = (vec![7; VALUE_SIZE].into(), Condition::Always);
+        let operation = Operation::Put { value, condition, returns_previous: false };
+        let key = format!("{}/{}", index % RANGE_COUNT, index / RANGE_COUNT % 5).into();
+        let call_id = cluster.now_us;
+        let command = Command { key, request_id: call_id.to_string().into(), operation };
+        cluster.get_node(0).handle_request(call_id, Request::Write(command));
+        let responses = cluster.run_step();
+        for (node_index, machine) in cluster.machines.iter().enumerate() {
+            let size = measure_segments(&machine.data);
+            assert!(
+                size <= MAX_SEGMENT_BYTES,
+                "node_index {node_index} has {size} bytes in step {index}"
+            );
+        }
+        responses.iter().filter(|(_, response)| matches!(response, Response::Write(_))).count()
+    };
+    (0..step_count).map(run_step).sum()
+}
+
+#[test]
+fn writes_slow_down_to_the_rate_of_the_checkpoints() {
+    let mut cluster = start_cluster();
+    cluster.machines.iter_mut().for_each(|machine| machine.job_step_count = 40);
+    run_load(&mut cluster, 500);
+    assert!(run_load(&mut cluster, 500) > 25);
+    for index in 0..3 {
+        assert_ne!(cluster.get_counter(index, "log_backlog_limits_writes"), 0);
+        assert_eq!(cluster.get_counter(index, "node_slow"), 0);
+    }
+}
+
+#[test]
+fn ranges_continue_without_the_only_node_whose_checkpoints_are_slow() {
+    let mut cluster = start_cluster();
+    cluster.machines[2].job_step_count = 300;
+    run_load(&mut cluster, 400);
+    assert_eq!(cluster.get_counter(2, "node_slow"), 1);
+    assert!(run_load(&mut cluster, 100) > 90);
+}
