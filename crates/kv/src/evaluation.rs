@@ -3,11 +3,13 @@
 use bytes::Bytes;
 
 use crate::lifetime::evaluate_lifetime_operation;
-use crate::payload::{Addition, BatchView, Change, ConditionView, PartOperationView};
+use crate::payload::{
+    Addition, BatchView, Change, ConditionView, OperationView, PartOperationView, create_view,
+};
 use crate::queue::StoredResult;
 use crate::records::{KeyRecord, parse_counter};
 use crate::transaction::PartResultWriter;
-use crate::{Lifetime, MAX_VALUE_SIZE, ReadResult, WriteResult, WriteStatus};
+use crate::{Lifetime, MAX_VALUE_SIZE, Operation, ReadResult, WriteResult, WriteStatus};
 
 /// Holds a new value that is not in the payload.
 #[derive(Default)]
@@ -68,6 +70,22 @@ pub(crate) fn evaluate_change<'a>(
     result.version = state.version.saturating_add(1);
     let record = KeyRecord::new(stamp_s, result.version, value);
     (result, Some(KeyRecord { lifetime, ..record }))
+}
+
+impl Operation {
+    /// Applies this [key operation](Self::is_key_operation) to a copy of a key's `state`, and returns the result that a
+    /// replica would give.
+    pub fn apply_to_state(&self, state: &mut ReadResult) -> WriteResult {
+        let (mut payload, mut buffer) = (Vec::new(), ValueBuffer::default());
+        let OperationView::Change(change) = create_view(self, &mut payload).operation else {
+            panic!("{self:?} is no key operation");
+        };
+        let (result, record) = evaluate_change(&change, (&*state).into(), 0, &mut buffer);
+        if let Some(record) = record {
+            *state = record.into();
+        }
+        result
+    }
 }
 
 /// Returns the result of a part with `operations` on `state`, and the state after all that succeed. The status says whether

@@ -218,7 +218,7 @@ impl Command {
 
 impl Operation {
     /// Checks sizes and bounds.
-    pub(crate) fn validate_arguments(&self) -> Result<(), InvalidCommand> {
+    pub fn validate_arguments(&self) -> Result<(), InvalidCommand> {
         let is_part_record = matches!(self, Operation::Restore(record)
             if matches!(&**record, RestoredRecord::Request { result, .. } if result.is_part_result()));
         let max_size = if is_part_record { MAX_PART_RESULT_BYTES } else { MAX_VALUE_SIZE };

@@ -28,6 +28,14 @@ pub enum CommandError {
     InvalidToken,
     #[error("NOPERM no permissions to run the '{0}' command: {1}")]
     Forbidden(&'static str, AccessError),
+    /// The name of the command that needs `ONCE`.
+    #[error(
+        "ERR a client that reconnects may send a counter update twice; use \
+         ONCE <request-id> {0} ..., or set allow_counters_without_id on the node"
+    )]
+    CounterWithoutId(String),
+    #[error("NOSCRIPT No matching script. Please use EVAL.")]
+    UnknownScript,
     #[error("NOPROTO unsupported protocol version")]
     ProtocolVersion,
     #[error(

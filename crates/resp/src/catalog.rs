@@ -7,6 +7,7 @@ use super::expiry::TimeFormat;
 use super::handshake::SessionCommand;
 use super::reads::ReadCommand;
 use super::reply::Reply;
+use super::scripts::ScriptCommand;
 use super::several_keys::KeysCommand;
 use super::transaction_builder::ControlCommand;
 use super::writes::WriteCommand;
@@ -25,6 +26,7 @@ pub enum Handler {
     Keys(KeysCommand),
     Control(ControlCommand),
     Session(SessionCommand),
+    Script(ScriptCommand),
     Once,
     Resolve,
     Scan,
@@ -35,6 +37,7 @@ impl Handler {
     pub fn is_write(self) -> bool {
         match self {
             Self::Keys(command) => command.is_write(),
+            Self::Script(command) => command.is_write(),
             _ => matches!(self, Self::Write(_) | Self::Once | Self::Resolve),
         }
     }
@@ -61,7 +64,7 @@ const fn create_specification(name: &'static str, arity: i8, handler: Handler) -
 
 /// Every supported command, the most frequent ones first.
 pub static COMMANDS: &[Specification] = {
-    use Handler::{Control, Keys, Read, Session, Write};
+    use Handler::{Control, Keys, Read, Script, Session, Write};
     use TimeFormat::{Milliseconds, Seconds, UnixMilliseconds, UnixSeconds};
     &[
         create_specification("get", 2, Read(ReadCommand::Get)),
@@ -74,6 +77,8 @@ pub static COMMANDS: &[Specification] = {
         create_specification("decrby", 3, Write(WriteCommand::Decrement)),
         create_specification("del", -2, Keys(KeysCommand::Delete)),
         create_specification("unlink", -2, Keys(KeysCommand::Delete)),
+        create_specification("evalsha", -3, Script(ScriptCommand::EvalHash)),
+        create_specification("eval", -3, Script(ScriptCommand::Eval)),
         create_specification("multi", 1, Control(ControlCommand::Multi)),
         create_specification("exec", 1, Control(ControlCommand::Exec)),
         create_specification("commit", 1, Control(ControlCommand::Commit)),
@@ -105,6 +110,10 @@ pub static COMMANDS: &[Specification] = {
         create_specification("pexpiretime", 2, Read(ReadCommand::Deadline(UnixMilliseconds))),
         create_specification("resolve", 3, Handler::Resolve),
         create_specification("scan", -2, Handler::Scan),
+        create_specification("evalsha_ro", -3, Script(ScriptCommand::EvalHashReadOnly)),
+        create_specification("eval_ro", -3, Script(ScriptCommand::EvalReadOnly)),
+        create_specification("script", -2, Script(ScriptCommand::Manage)),
+        create_specification("time", 1, Session(SessionCommand::Time)),
         create_specification("ping", -1, Session(SessionCommand::Ping)),
         create_specification("echo", 2, Session(SessionCommand::Echo)),
         create_specification("hello", -1, Session(SessionCommand::Hello)),
@@ -157,6 +166,8 @@ impl Specification {
                 ("write", 1, -1, command.get_key_step())
             }
             Handler::Keys(_) => ("readonly", 1, -1, 1),
+            Handler::Script(ScriptCommand::Manage) => ("noscript", 0, 0, 0),
+            Handler::Script(_) => ("movablekeys", 0, 0, 0),
             Handler::Once => ("write", 3, 3, 1),
             Handler::Control(ControlCommand::Watch) => ("fast", 1, -1, 1),
             Handler::Control(_) | Handler::Session(_) => ("fast", 0, 0, 0),
@@ -183,9 +194,7 @@ fn refuse_command(name: &Keyword, original_name: &[u8]) -> CommandError {
         "keys" | "dbsize" | "randomkey" | "flushdb" | "flushall" => {
             "nothing is atomic across all keys; iterate with SCAN"
         }
-        "eval" | "evalsha" | "script" | "fcall" => {
-            "there are no scripts; use SET IFEQ, INCREX, WATCH or COMMIT"
-        }
+        "function" | "fcall" | "fcall_ro" => "use EVAL",
         "incrbyfloat" => ONLY_INTEGERS,
         _ => {
             let name = quote_argument(original_name);

@@ -14,6 +14,8 @@ use epochkv_node::{Request, Response};
 use epochkv_runtime::{
     Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, NodeHandle, REQUEST_OVERHEAD, Submitter,
 };
+use futures::future::FutureExt;
+use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -29,6 +31,7 @@ use super::output::Output;
 use super::pipeline::Pipeline;
 use super::refused_commands::{RefusedCommands, may_write};
 use super::reply::Reply;
+use super::scripts::ScriptClient;
 use super::session::{Action, Session};
 
 /// The size of a connection's commands and unsent replies at which it stops reading.
@@ -106,6 +109,7 @@ pub async fn serve_connection(
     // Deadlines mostly rise, so the timer is not reset for each command. It fires early instead.
     let mut timer = std::pin::pin!(sleep(Duration::ZERO));
     let mut timer_deadline = None;
+    let (mut script_client, mut script_outcomes) = (None, FuturesUnordered::new());
     loop {
         let now = get_time();
         connection.process_commands(now);
@@ -127,6 +131,11 @@ pub async fn serve_connection(
         }
         let needs_input = !(connection.is_closing || connection.is_input_blocked);
         let needs_admission = submitter.submit_requests(now, || connection.take_requests(now));
+        for (tag, job) in connection.pipeline.take_jobs() {
+            let client = script_client.get_or_insert_with(|| ScriptClient::new(memory.clone()));
+            let outcome = listener_state.script_scheduler.submit_job(job, client.clone());
+            script_outcomes.push(outcome.map(move |outcome| (tag, outcome)));
+        }
         // While requests wait for admission, background resolutions stay due.
         let min_deadline = now + Submitter::RETRY_INTERVAL * u32::from(needs_admission);
         if let Some(deadline) =
@@ -155,6 +164,14 @@ pub async fn serve_connection(
             mut responses = receiver.receive(), if needs_response || connection.pipeline.has_background_request() => {
                 connection.extend_sparse_pages(&mut responses).await;
                 connection.handle_responses(responses);
+            }
+            Some(first) = script_outcomes.next(), if !script_outcomes.is_empty() => {
+                let others = std::iter::from_fn(|| script_outcomes.next().now_or_never().flatten());
+                for (tag, outcome) in std::iter::once(first).chain(others) {
+                    let max_size = connection.get_max_pipeline_size();
+                    connection.pipeline.handle_job_outcome(tag, outcome, max_size);
+                    connection.update_charge();
+                }
             }
             () = &mut timer, if timer_deadline.is_some() => {
                 timer_deadline = None;
@@ -467,9 +484,14 @@ impl<'a> Connection<'a> {
         futures::future::join_all(extensions.take(MAX_EXTENSION_COUNT).collect::<Vec<_>>()).await;
     }
 
-    fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
+    /// Returns the size up to which the commands and their replies have room.
+    fn get_max_pipeline_size(&self) -> usize {
         let available_size = self.pipeline.get_commands().get_size() + self.memory.get_room_bytes();
-        let max_size = available_size.max(CONNECTION_ALLOWANCE);
+        available_size.max(CONNECTION_ALLOWANCE)
+    }
+
+    fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
+        let max_size = self.get_max_pipeline_size();
         let cursors = &self.listener_state.cursors;
         self.pipeline.set_unix_time(self.listener_state.context.node.get_request_id_time_ms());
         for (tag, response) in responses {

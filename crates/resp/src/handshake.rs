@@ -43,6 +43,7 @@ pub enum SessionCommand {
     Ping,
     Quit,
     Select,
+    Time,
 }
 
 /// What the handshake commands set.
@@ -94,6 +95,9 @@ impl ClientState {
         context: &FrontendContext,
     ) -> CommandResult {
         match (command, arguments) {
+            (SessionCommand::Time, _) => {
+                Ok(Reply::from_time(context.node.get_request_id_time_ms()))
+            }
             (SessionCommand::Ping, []) => Ok(Reply::Status("PONG")),
             (SessionCommand::Ping | SessionCommand::Echo, [text]) => Ok(Reply::Bulk(text.clone())),
             (SessionCommand::Ping, _) => Err(CommandError::ArgumentCount("ping")),

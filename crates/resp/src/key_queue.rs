@@ -18,6 +18,7 @@ use epochkv_kv::{
 use epochkv_node::{Refusal, Request, Response};
 
 use super::command_queue::CommandQueue;
+use super::scripts::is_conflict_record;
 use super::task::{Task, generate_request_id};
 
 /// What the node's state contributes to a request.
@@ -82,7 +83,7 @@ impl KeyQueue {
         let sequences = self.sequences.iter().take_while(|&&sequence| sequence < end_sequence);
         let tasks = sequences
             .map(|&sequence| commands.get_task(sequence))
-            .take_while(|task| !matches!(task, Task::Transaction(_)));
+            .take_while(|task| !task.reserves_keys());
         let first_task = commands.get_task(self.sequences[0]);
         let guard_count = usize::from(first_task.has_client_id());
         let max_step_count = if supports_batches { self.max_step_count } else { 1 };
@@ -133,6 +134,10 @@ impl KeyQueue {
         self.max_step_count = MAX_BATCH_STEP_COUNT;
         match response {
             Response::Batch(results) => self.answer_steps(submission, results, commands, max_size),
+            Response::Write(result) if is_conflict_record(&result) => {
+                commands.advance_resolution(self.sequences[0]);
+                false
+            }
             Response::Refused(Refusal::Full(_) | Refusal::Invalid(_))
                 if submission.step_count > 0 =>
             {

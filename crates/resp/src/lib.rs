@@ -23,6 +23,7 @@ mod reads;
 mod refused_commands;
 mod reply;
 mod scan;
+mod scripts;
 mod session;
 mod several_keys;
 mod task;
@@ -43,15 +44,25 @@ struct ListenerState {
     context: FrontendContext,
     cursors: cursors::CursorTable,
     client_ids: std::sync::atomic::AtomicI64,
+    script_cache: scripts::ScriptCache,
+    script_scheduler: Arc<scripts::Scheduler>,
+}
+
+impl ListenerState {
+    fn new(context: FrontendContext) -> Self {
+        Self {
+            cursors: cursors::CursorTable::new(),
+            client_ids: 1.into(),
+            script_cache: scripts::ScriptCache::default(),
+            script_scheduler: Arc::new(scripts::Scheduler::new(context.node.clone())),
+            context,
+        }
+    }
 }
 
 /// Serves the Redis protocol on `listener` until the shutdown, and returns once its connections have closed.
 pub async fn serve(listener: TcpListener, context: FrontendContext) {
-    let listener_state = Arc::new(ListenerState {
-        context: context.clone(),
-        cursors: cursors::CursorTable::new(),
-        client_ids: 1.into(),
-    });
+    let listener_state = Arc::new(ListenerState::new(context.clone()));
     let connections = TaskTracker::new();
     let tracker = connections.clone();
     let serve_connection = move |stream, address, activity| {

@@ -4,27 +4,32 @@
 //!
 //! - Each key has one request at a time; see [`KeyQueue`].
 //! - A transaction is in the queue of each of its keys, and is submitted when it leads them all; see [`transactions`].
+//! - So is a script; see [`scripts`].
 //! - A request without a result is resolved before the key's next one; see [`UnresolvedIds`].
 //! - A scan waits for all earlier commands on keys, and all later ones wait for it.
 //!
 //! Each command is answered within the request timeout of its arrival. When one fails, so do the later commands on its keys,
 //! and the queued scans. Replies leave in the order of the commands.
 
+mod scripts;
 mod transactions;
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
 use epochkv_node::{Refusal, Request, Response};
 use epochkv_runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 
+use self::scripts::ScriptSubmission;
 use self::transactions::TransactionState;
 use super::command_queue::{CommandQueue, PRECHARGED_REPLY_SIZE};
 use super::cursors::CursorTable;
 use super::key_queue::{KeyQueue, RequestOptions};
 use super::reply::{Reply, Version};
+use super::scripts::Job;
 use super::task::{Task, format_cause};
 use super::unresolved_ids::{UnresolvedIds, is_resolved};
 
@@ -50,6 +55,10 @@ pub struct Pipeline {
     ready_keys: VecDeque<Bytes>,
     /// The transactions that lead the queue of at least one key, by their sequence numbers.
     transactions: HashMap<u64, TransactionState>,
+    /// The scripts that have all their keys, by the sequence number of each job's first.
+    script_submissions: HashMap<u64, ScriptSubmission>,
+    /// See [`Self::take_jobs`].
+    ready_jobs: Vec<(u64, Arc<Job>)>,
     /// The most reads that share the request of a transaction. It halves when they are invalid together, and doubles after a result.
     max_shared_read_count: Option<usize>,
     /// The commands whose request was refused for overload. A long pipeline causes that by itself, so they are submitted again as
@@ -150,12 +159,12 @@ impl Pipeline {
         self.resume_deferred_commands();
         let max_count = self.max_request_count - self.request_count;
         let mut requests = Vec::with_capacity(self.ready_keys.len().min(max_count));
-        while requests.len() < max_count
+        while requests.len() + self.ready_jobs.len() < max_count
             && let Some(key) = self.ready_keys.pop_front()
         {
             requests.extend(self.create_key_request(&key, options));
         }
-        while requests.len() < max_count
+        while requests.len() + self.ready_jobs.len() < max_count
             && let Some(sequence) = self.find_ready_scan()
         {
             self.submitted_scan_count += 1;
@@ -207,6 +216,12 @@ impl Pipeline {
                     options.unix_ms,
                 );
             }
+            Task::Script(call) => {
+                queue.record_submission(1);
+                let call = call.clone();
+                self.reserve_script_key(sequence, call);
+                return None;
+            }
             _ if is_retry => {
                 queue.record_submission(1);
                 task.create_request(options.unix_ms)
@@ -257,6 +272,11 @@ impl Pipeline {
                 self.handle_key_response(sequence, key_index, response, max_size)
             }
         }
+        self.refuse_stranded_commands();
+    }
+
+    /// Refuses the deferred commands if no success is left that could resume them.
+    fn refuse_stranded_commands(&mut self) {
         if self.request_count == 0 && self.success_count == 0 {
             while let Some(sequence) = self.deferred_sequences.pop_front() {
                 if self.commands.find_task(sequence).is_some() {
@@ -334,7 +354,12 @@ impl Pipeline {
                     self.abandoned_tags.insert(sequence);
                     self.handle_transaction_response(sequence, Response::Unknown, 0, TIMED_OUT);
                 }
-                Task::Transaction(_) => self.refuse_commands(vec![sequence], TIMED_OUT),
+                Task::Script(_) if self.script_submissions.contains_key(&sequence) => {
+                    self.expire_job(sequence)
+                }
+                Task::Transaction(_) | Task::Script(_) => {
+                    self.refuse_commands(vec![sequence], TIMED_OUT)
+                }
                 Task::Read { key, .. } | Task::Write { key, .. } => {
                     let (key, mut queue) = self
                         .key_queues
@@ -440,6 +465,7 @@ impl Pipeline {
             self.key_queues.shrink_to(capacity);
             self.ready_keys.shrink_to(capacity);
             self.transactions.shrink_to(capacity);
+            self.script_submissions.shrink_to(capacity);
             self.abandoned_tags.shrink_to(capacity);
             self.scans.shrink_to(capacity);
         }
@@ -493,5 +519,7 @@ fn find_failure_cause(response: &Response) -> Option<String> {
 
 #[cfg(test)]
 mod order_tests;
+#[cfg(test)]
+mod script_tests;
 #[cfg(test)]
 mod tests;

@@ -20,6 +20,8 @@ pub enum Reply {
     /// The reply to `EXEC` after a watched key has changed.
     NullArray,
     Status(&'static str),
+    /// A status that a script has chosen, on one line.
+    CustomStatus(String),
     /// The error code, a space and the message, on one line.
     Error(String),
     Integer(i64),
@@ -47,6 +49,11 @@ impl Reply {
     /// Returns a bulk string, or null.
     pub fn from_value(value: Option<Bytes>) -> Self {
         value.map_or(Self::Null, Self::Bulk)
+    }
+
+    /// Returns the reply to `TIME` at `unix_ms`: seconds and microseconds.
+    pub fn from_time(unix_ms: u64) -> Self {
+        Self::Array(vec![Self::from_text(unix_ms / 1000), Self::from_text(unix_ms % 1000 * 1000)])
     }
 
     /// Returns the text of an error.
@@ -77,7 +84,7 @@ impl Reply {
         size_of::<Self>()
             + match self {
                 Self::Null | Self::NullArray | Self::Status(_) | Self::Integer(_) => 0,
-                Self::Error(text) | Self::Verbatim(text) => text.len(),
+                Self::Error(text) | Self::Verbatim(text) | Self::CustomStatus(text) => text.len(),
                 Self::Bulk(value) => value.len(),
                 Self::Array(items) => items.iter().map(Self::get_size).sum(),
                 Self::Map(entries) => entries.iter().map(|(_, value)| value.get_size()).sum(),
@@ -93,6 +100,9 @@ impl Reply {
             Self::NullArray => output.extend_from_slice(b"*-1\r\n"),
             Self::Null => encode_scalar(&BorrowedFrame::Null, output),
             Self::Status(text) => {
+                encode_scalar(&BorrowedFrame::SimpleString(text.as_bytes()), output)
+            }
+            Self::CustomStatus(text) => {
                 encode_scalar(&BorrowedFrame::SimpleString(text.as_bytes()), output)
             }
             Self::Error(message) => encode_scalar(&BorrowedFrame::Error(message), output),

@@ -13,7 +13,8 @@ use super::handshake::{ClientState, SessionCommand};
 use super::reads::ReadCommand;
 use super::reply::{Reply, Version};
 use super::scan::parse_scan;
-use super::several_keys::{CommandFormat, TransactionCommand};
+use super::scripts::{ScriptCommand, is_flush};
+use super::several_keys::TransactionCommand;
 use super::task::Task;
 use super::transaction_builder::{ControlCommand, TransactionBuilder};
 use super::transaction_task::{TransactionKind, TransactionTask};
@@ -158,6 +159,15 @@ impl<'a> Session<'a> {
                 .client
                 .execute_command(command, arguments, &self.listener_state.context)
                 .map(Action::Reply),
+            Handler::Script(command) => {
+                if command == ScriptCommand::Manage && is_flush(arguments) {
+                    self.require_role(Role::Write, specification.name)?;
+                }
+                match command.parse(arguments, request_id, self.listener_state)? {
+                    Action::Submit(task) => self.submit_task(task, specification.name),
+                    action => Ok(action),
+                }
+            }
             _ => self.submit_task(
                 self.parse_task(specification, arguments, request_id)?,
                 specification.name,
@@ -205,24 +215,10 @@ impl<'a> Session<'a> {
         arguments: &[Bytes],
     ) -> Result<TransactionCommand, CommandError> {
         let result = match specification.handler {
-            Handler::Read(command) => Ok(TransactionCommand::from_operation(
-                arguments[0].clone(),
-                command.create_operation(),
-                CommandFormat::Read(command),
-            )),
-            Handler::Write(command) => {
-                command.parse(specification.name, &arguments[1..]).map(|(operation, format)| {
-                    TransactionCommand::from_operation(
-                        arguments[0].clone(),
-                        operation,
-                        CommandFormat::Write(format),
-                    )
-                })
-            }
-            Handler::Keys(command) => command.parse(specification.name, arguments),
             Handler::Session(
                 command @ (SessionCommand::Ping
                 | SessionCommand::Echo
+                | SessionCommand::Time
                 | SessionCommand::Info
                 | SessionCommand::Config
                 | SessionCommand::Command),
@@ -230,10 +226,14 @@ impl<'a> Session<'a> {
                 .client
                 .execute_command(command, arguments, &self.listener_state.context)
                 .map(TransactionCommand::from_reply),
-            _ => Err(CommandError::Unsupported(
-                format!("{} inside MULTI", specification.name.to_ascii_uppercase()),
-                "send it before or after the transaction",
-            )),
+            _ => TransactionCommand::parse_key_command(specification, arguments).unwrap_or_else(
+                || {
+                    Err(CommandError::Unsupported(
+                        format!("{} inside MULTI", specification.name.to_ascii_uppercase()),
+                        "send it before or after the transaction",
+                    ))
+                },
+            ),
         };
         result.or_else(|error| match error {
             // Redis would execute the command, so the others must not execute without it.
@@ -331,11 +331,7 @@ impl<'a> Session<'a> {
                 )));
             }
             if task.updates_counter() && !context.allows_counters_without_id {
-                return Err(CommandError::Invalid(format!(
-                    "a client that reconnects may send a counter update twice; use \
-                     ONCE <request-id> {} ..., or set allow_counters_without_id on the node",
-                    get_name()
-                )));
+                return Err(CommandError::CounterWithoutId(get_name()));
             }
         }
         // Clients send their commands without waiting for the reply to `SELECT`, or ignore its error.
@@ -370,6 +366,7 @@ fn match_command_under_once(command: &[Bytes]) -> Result<&'static Specification,
     match specification.handler {
         Handler::Write(_) => Ok(specification),
         Handler::Keys(command) if command.is_write() => Ok(specification),
+        Handler::Script(command) if command.is_write() => Ok(specification),
         handler if handler.executes_transaction() => Ok(specification),
         _ => {
             let name = quote_argument(specification.name.as_bytes());

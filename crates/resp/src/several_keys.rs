@@ -6,6 +6,7 @@ use bytes::Bytes;
 use epochkv_kv::{Condition, LifetimeOperation, Operation, OperationResult, TransactionOperation};
 
 use super::arguments::CommandError;
+use super::catalog::{Handler, Specification};
 use super::reads::ReadCommand;
 use super::reply::Reply;
 use super::task::Task;
@@ -96,12 +97,30 @@ impl KeysCommand {
 }
 
 impl TransactionCommand {
+    /// Parses the `arguments` of the command with `specification`, if that reads or writes keys.
+    pub fn parse_key_command(
+        specification: &Specification,
+        arguments: &[Bytes],
+    ) -> Option<Result<Self, CommandError>> {
+        let create_command =
+            |operation, format| Self::from_operation(arguments[0].clone(), operation, format);
+        Some(match specification.handler {
+            Handler::Read(command) => {
+                Ok(create_command(command.create_operation(), CommandFormat::Read(command)))
+            }
+            Handler::Write(command) => (command.parse(specification.name, &arguments[1..]))
+                .map(|(operation, format)| create_command(operation, CommandFormat::Write(format))),
+            Handler::Keys(command) => command.parse(specification.name, arguments),
+            _ => return None,
+        })
+    }
+
     pub fn from_reply(reply: Reply) -> Self {
         Self { operations: Vec::new(), format: CommandFormat::Constant(reply) }
     }
 
     /// Returns a command on one `key`, whose failure does not abort the transaction.
-    pub fn from_operation(key: Bytes, operation: Operation, format: CommandFormat) -> Self {
+    fn from_operation(key: Bytes, operation: Operation, format: CommandFormat) -> Self {
         Self {
             operations: vec![TransactionOperation { key, operation, is_required: false }],
             format,

@@ -1,5 +1,7 @@
 //! A command that needs the node: its request, and the reply to its response.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use epochkv_kv::{
     BatchStep, Command, Operation, Scan, TransactionOperation, WriteResult, format_request_id,
@@ -10,6 +12,7 @@ use super::arguments::CommandError;
 use super::reads::ReadCommand;
 use super::reply::Reply;
 use super::scan::ScanFilter;
+use super::scripts::ScriptCall;
 use super::several_keys::CommandFormat;
 use super::transaction_task::TransactionTask;
 use super::writes::WriteFormat;
@@ -21,6 +24,7 @@ pub enum Task {
     Write { key: Bytes, request_id: Option<Bytes>, operation: Operation, format: WriteFormat },
     Scan { scan: Scan, filter: ScanFilter },
     Transaction(Box<TransactionTask>),
+    Script(Arc<ScriptCall>),
 }
 
 impl Task {
@@ -29,8 +33,14 @@ impl Task {
         match self {
             Self::Read { key, .. } | Self::Write { key, .. } => std::slice::from_ref(key),
             Self::Transaction(transaction) => &transaction.keys,
+            Self::Script(call) => call.get_queue_keys(),
             Self::Scan { .. } => &[],
         }
+    }
+
+    /// Returns whether the task reserves all its keys before it is submitted, and so is no step of a batch.
+    pub fn reserves_keys(&self) -> bool {
+        matches!(self, Self::Transaction(_) | Self::Script(_))
     }
 
     /// Returns the size of the arguments that the task holds.
@@ -42,6 +52,7 @@ impl Task {
                 key.len() + request_id.as_ref().map_or(0, Bytes::len) + operation.get_size()
             }
             Self::Transaction(transaction) => transaction.size,
+            Self::Script(call) => call.get_size(),
         }
     }
 
@@ -50,6 +61,7 @@ impl Task {
         match self {
             Self::Write { .. } => true,
             Self::Transaction(transaction) => transaction.is_write,
+            Self::Script(call) => call.may_write(),
             Self::Read { .. } | Self::Scan { .. } => false,
         }
     }
@@ -60,7 +72,8 @@ impl Task {
         match self {
             Self::Write { operation, .. } => is_add(operation),
             Self::Transaction(transaction) => transaction.iter_operations().any(is_add),
-            Self::Read { .. } | Self::Scan { .. } => false,
+            // A script's counter update is checked when it runs.
+            Self::Read { .. } | Self::Scan { .. } | Self::Script(_) => false,
         }
     }
 
@@ -69,6 +82,7 @@ impl Task {
         match self {
             Self::Write { request_id, .. } => request_id.as_ref(),
             Self::Transaction(transaction) => transaction.request_id.as_ref(),
+            Self::Script(call) => call.request_id.as_ref(),
             Self::Read { .. } | Self::Scan { .. } => None,
         }
     }
@@ -86,7 +100,7 @@ impl Task {
     /// Returns whether the response can carry a value, whose size is unknown until it arrives.
     pub fn returns_value(&self) -> bool {
         match self {
-            Self::Read { .. } | Self::Scan { .. } => true,
+            Self::Read { .. } | Self::Scan { .. } | Self::Script(_) => true,
             Self::Write { format, .. } => {
                 matches!(format, WriteFormat::PreviousValue | WriteFormat::Fields)
             }
@@ -102,6 +116,7 @@ impl Task {
         match self {
             Self::Read { key, .. } => Request::Get(key.clone()),
             Self::Scan { scan, .. } => Request::Scan(scan.clone()),
+            Self::Script(_) => panic!("the scheduler makes the requests of {self:?}"),
             Self::Transaction(transaction) => {
                 Request::Transaction(transaction.create_transaction(unix_ms))
             }
@@ -118,7 +133,9 @@ impl Task {
         let (request_id, operation) = match self {
             Self::Write { request_id, operation, .. } => (request_id.clone(), operation.clone()),
             Self::Read { command, .. } => (None, command.create_operation()),
-            Self::Scan { .. } | Self::Transaction(_) => panic!("{self:?} is no step of a batch"),
+            Self::Scan { .. } | Self::Transaction(_) | Self::Script(_) => {
+                panic!("{self:?} is no step of a batch")
+            }
         };
         BatchStep {
             request_id: request_id.unwrap_or_else(|| generate_request_id(unix_ms)),
@@ -146,7 +163,9 @@ impl Task {
         match self {
             Self::Write { format, .. } => format.format_reply(result),
             Self::Read { command, .. } => command.format_result(result, unix_ms),
-            Self::Scan { .. } | Self::Transaction(_) => panic!("{self:?} has no write result"),
+            Self::Scan { .. } | Self::Transaction(_) | Self::Script(_) => {
+                panic!("{self:?} has no write result")
+            }
         }
     }
 

@@ -6,5 +6,6 @@ mod resp;
 mod resp_expiry;
 mod resp_limits;
 mod resp_resend;
+mod resp_scripts;
 mod resp_shutdown;
 mod resp_transactions;

@@ -69,7 +69,7 @@ fn unsupported_commands_are_refused_by_name_without_effect() {
     node.connect_resp().assert_replies(&[
         ("SET a 1", "+OK"),
         ("RENAME a b", "-ERR RENAME is not supported"),
-        ("EVAL x 0", "-ERR EVAL is not supported"),
+        ("FCALL x 0", "-ERR FCALL is not supported"),
         ("INCREX a EX 10", "-ERR EX is not supported"),
         ("SET a 2 IFNE 3", "-ERR IFNE is not supported"),
         ("SET a 2 IFEQ 1 XX", "-ERR syntax error"),

@@ -8,14 +8,14 @@ use super::node::{RespClient, TestNode, wait_until};
 use super::resp_transactions::execute_transaction;
 use crate::scenario::{Protocol, TestCluster, create_options};
 
-fn connect_node(cluster: &TestCluster, node: NodeId) -> RespClient {
+pub fn connect_node(cluster: &TestCluster, node: NodeId) -> RespClient {
     RespClient::connect(
         cluster.load_cluster_file().unwrap().nodes[node.0 as usize - 1].resp.parse().unwrap(),
     )
 }
 
 /// Repeats `command` until it has a result.
-fn execute_until_answered(client: &mut RespClient, command: &str) -> String {
+pub fn execute_until_answered(client: &mut RespClient, command: &str) -> String {
     let mut reply = String::new();
     wait_until("the command has a result", || {
         reply = client.execute_inline(command);

@@ -25,6 +25,10 @@ pub(crate) fn evaluate_lifetime_operation<'a>(
             let bytes = postcard::to_extend(&state.lifetime, Vec::new());
             Some(bytes.expect("encoding to a Vec cannot fail").into())
         }
+        LifetimeOperation::StoreReceipt { receipt, .. } => {
+            result.was_present = false;
+            Some(receipt.clone())
+        }
         _ => state.value.filter(|_| operation.returns_value()).map(Bytes::copy_from_slice),
     };
     match compute_content(operation, state) {
@@ -49,7 +53,7 @@ fn compute_content<'a>(
     // An earlier deadline is another write's, whose duration may still run.
     let has_passed = |passed_ms| current.is_some_and(|deadline| deadline.unix_ms == passed_ms);
     Ok(Some(match operation {
-        LifetimeOperation::GetLifetime => return Ok(None),
+        LifetimeOperation::GetLifetime | LifetimeOperation::StoreReceipt { .. } => return Ok(None),
         LifetimeOperation::ConfirmHold { hold_id } => {
             check_hold_id(hold_id, state)?;
             end_hold(hold_id, HoldEnd::Confirmed)

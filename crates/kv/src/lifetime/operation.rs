@@ -91,6 +91,15 @@ pub enum LifetimeOperation {
         /// The deadline that has passed. Another one, or none, gives `ConditionFailed`.
         passed_ms: u64,
     },
+    /// Only as a key's first operation in the commit of a Redis script: changes nothing, and stores `receipt` in the request
+    /// record. Its result has `receipt` in `previous_value`, and `was_present` is false.
+    StoreReceipt {
+        /// The hash of the script and its arguments. It alone identifies the transaction, because a retry runs the script
+        /// on a later state, and so has other operations.
+        call_hash: u64,
+        /// What a retry needs to repeat the reply.
+        receipt: Bytes,
+    },
 }
 
 impl From<LifetimeOperation> for Operation {
@@ -130,11 +139,18 @@ impl LifetimeOperation {
         matches!(self, Self::GetLifetime)
     }
 
+    /// Returns whether a transaction that starts with this operation has only its fingerprint, because a retry cannot
+    /// repeat the others. That of a release cannot read the legs of the hold that it has ended.
+    pub(crate) fn identifies_transaction(&self) -> bool {
+        matches!(self, Self::ReturnHold { .. } | Self::StoreReceipt { .. })
+    }
+
     /// Returns whether the result has a `previous_value`.
     pub fn returns_value(&self) -> bool {
         matches!(
             self,
             Self::GetLifetime
+                | Self::StoreReceipt { .. }
                 | Self::Put { returns_previous: true, .. }
                 | Self::SetExpiry { returns_previous: true, .. }
         )
@@ -146,6 +162,7 @@ impl LifetimeOperation {
             self,
             Self::Put { .. }
                 | Self::CreateHold { .. }
+                | Self::StoreReceipt { .. }
                 | Self::SetExpiry { returns_previous: true, .. }
         )
     }
@@ -166,8 +183,10 @@ impl LifetimeOperation {
         if let Some(expiry) = operation.find_expiry_mut() {
             expiry.assign_time(TimeBounds { earliest_ms: 0, latest_ms: 0 });
         }
-        if let Self::ReturnHold { value_hash, .. } = &mut operation {
-            *value_hash = None;
+        match &mut operation {
+            Self::ReturnHold { value_hash, .. } => *value_hash = None,
+            Self::StoreReceipt { receipt, .. } => receipt.clear(),
+            _ => {}
         }
         let bytes =
             postcard::to_extend(&operation, Vec::new()).expect("encoding to a Vec cannot fail");
@@ -178,7 +197,9 @@ impl LifetimeOperation {
     pub(crate) fn get_value_sizes(&self) -> [usize; 2] {
         match self {
             Self::Put { value, condition, .. } => [value.len(), get_condition_size(condition)],
-            Self::CreateHold { value, .. } => [value.len(), 0],
+            Self::CreateHold { value, .. } | Self::StoreReceipt { receipt: value, .. } => {
+                [value.len(), 0]
+            }
             Self::ConfirmHold { hold_id }
             | Self::ExtendHold { hold_id, .. }
             | Self::ReturnHold { hold_id, .. } => [0, hold_id.len()],

@@ -432,11 +432,14 @@ impl<'a> CommandView<'a> {
 
 /// Returns the [`CommandView::compute_fingerprint`] of a command with `operation`.
 pub(crate) fn compute_operation_fingerprint(operation: &Operation) -> u64 {
-    let mut bytes = Vec::new();
-    encode_operation(operation, &mut bytes);
-    let command =
-        CommandView::read(&[], EncodedId { expiry_s: NO_EXPIRY, bytes: &[] }, Reader(&bytes));
-    command.expect("an encoded operation decodes").compute_fingerprint()
+    create_view(operation, &mut Vec::new()).compute_fingerprint()
+}
+
+/// Returns the view of a command with `operation`, which it encodes into the empty `buffer`.
+pub(crate) fn create_view<'a>(operation: &Operation, buffer: &'a mut Vec<u8>) -> CommandView<'a> {
+    encode_operation(operation, buffer);
+    CommandView::read(&[], EncodedId { expiry_s: NO_EXPIRY, bytes: &[] }, Reader(buffer))
+        .expect("an encoded operation decodes")
 }
 
 /// An unknown flag would change the operation on a replica of a later release, so it must not be ignored.

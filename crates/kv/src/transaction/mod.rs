@@ -111,10 +111,9 @@ impl Transaction {
 
     /// Returns the hash that tells a retry from another request with the same ID. It is part of the disk format.
     fn compute_fingerprint(&self) -> u64 {
-        // The retry of a release cannot read the legs of the hold that it has ended.
         let first = self.operations[0].operation.find_lifetime_operation();
-        let is_return = matches!(first, Some(crate::LifetimeOperation::ReturnHold { .. }));
-        let operations = if is_return { &self.operations[..1] } else { &self.operations };
+        let is_identified = first.is_some_and(crate::LifetimeOperation::identifies_transaction);
+        let operations = if is_identified { &self.operations[..1] } else { &self.operations };
         let mut bytes = Vec::new();
         for TransactionOperation { key, operation, is_required } in operations {
             bytes.write_sized(key);

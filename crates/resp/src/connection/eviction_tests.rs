@@ -8,7 +8,6 @@ use epochkv_kv::ReadResult;
 use epochkv_runtime::MemoryBudget;
 use futures::FutureExt;
 
-use super::super::cursors::CursorTable;
 use super::*;
 
 const BUDGET_BYTES: usize = 16 << 20;
@@ -16,7 +15,7 @@ const LARGE_COMMAND_HEADER: &str = "*3\r\n$3\r\nSET\r\n$1\r\na\r\n$1000000\r\n";
 
 fn create_listener_state() -> ListenerState {
     let context = FrontendContext::create_without_core();
-    ListenerState { context, cursors: CursorTable::new(), client_ids: 1.into() }
+    ListenerState::new(context)
 }
 
 fn create_accounts(account_count: usize) -> Vec<ClientMemory> {

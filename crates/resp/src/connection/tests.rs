@@ -12,7 +12,6 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio_util::sync::CancellationToken;
 
-use super::super::cursors::CursorTable;
 use super::super::reply::Version;
 use super::*;
 
@@ -38,7 +37,7 @@ struct TestConnection {
 fn create_listener_state(node: NodeHandle) -> ListenerState {
     node.set_cluster_version(ClusterVersion::LATEST);
     let context = FrontendContext { node, ..FrontendContext::create_without_core() };
-    ListenerState { context, cursors: CursorTable::new(), client_ids: 1.into() }
+    ListenerState::new(context)
 }
 
 fn create_activity() -> ConnectionActivity {

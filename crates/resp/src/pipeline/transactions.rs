@@ -31,6 +31,17 @@ pub(super) struct TransactionState {
 }
 
 impl Pipeline {
+    /// Notes that the command with `sequence` has reserved a further one of its `key_count` keys, and returns whether that was the last.
+    pub(super) fn record_reservation(&mut self, sequence: u64, key_count: usize) -> bool {
+        let state = self.transactions.entry(sequence).or_insert(TransactionState {
+            missing_key_count: key_count,
+            request_id: None,
+            shared_reads: Vec::new(),
+        });
+        state.missing_key_count -= 1;
+        state.missing_key_count == 0
+    }
+
     /// Notes that the transaction with `sequence` has reserved a further key, and returns its request if that was the last.
     pub(super) fn create_transaction_request(
         &mut self,
@@ -38,13 +49,7 @@ impl Pipeline {
         task_key_count: usize,
         unix_ms: u64,
     ) -> Option<(u64, Request)> {
-        let state = self.transactions.entry(sequence).or_insert(TransactionState {
-            missing_key_count: task_key_count,
-            request_id: None,
-            shared_reads: Vec::new(),
-        });
-        state.missing_key_count -= 1;
-        if state.missing_key_count > 0 {
+        if !self.record_reservation(sequence, task_key_count) {
             return None;
         }
         let Task::Transaction(task) = self.commands.get_task(sequence) else {
@@ -52,7 +57,8 @@ impl Pipeline {
         };
         let mut transaction = task.create_transaction(unix_ms);
         if task.is_write {
-            state.request_id = Some(transaction.request_id.clone());
+            let request_id = Some(transaction.request_id.clone());
+            self.transactions.entry(sequence).and_modify(|state| state.request_id = request_id);
         } else if task.is_plain_read() {
             let shared_reads = self.append_waiting_reads(sequence, &mut transaction);
             self.transactions.entry(sequence).and_modify(|state| state.shared_reads = shared_reads);

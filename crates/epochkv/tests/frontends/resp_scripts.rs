@@ -1,0 +1,85 @@
+//! Scripts under a node's settings, and across expiry and faults. `tests/redis` has their replies, limits and contention.
+
+use epochkv_consensus::NodeId;
+
+use super::node::{READ_TOKEN, REQUIRE_TOKENS, TestNode, wait_until};
+use super::resp_expiry::{connect_node, execute_until_answered};
+use crate::scenario::{TestCluster, create_options};
+
+const INCREMENT: &str = "return(redis.call('INCR',KEYS[1]))";
+const SET_KEY: &str = "return(redis.call('SET',KEYS[1],ARGV[1]))";
+
+#[test]
+fn script_obeys_the_rules_on_request_ids_and_holds() {
+    let node = TestNode::start("");
+    let mut client = node.connect_resp();
+    client.assert_replies(&[
+        (&format!("EVAL \"{SET_KEY}\" 1 a 5"), "+OK"),
+        (&format!("EVAL \"redis.call('SET',KEYS[1],0) {INCREMENT}\" 1 a"), "-ERR a client that"),
+        (&format!("ONCE id EVAL \"{INCREMENT}\" 1 a"), ":6"),
+        (&format!("ONCE id EVAL_RO \"{INCREMENT}\" 1 a"), "-ERR ONCE takes one write"),
+        ("MULTI", "+OK"),
+        ("SET a 0", "+QUEUED"),
+        ("EVAL return(1) 0", "-ERR EVAL inside MULTI is not supported"),
+        ("EXEC", "-EXECABORT"),
+        ("GET a", "6"),
+    ]);
+    node.run_cli(&["hold", "create", "hold", "a", "2", "--ttl", "15m"]);
+    client.assert_replies(&[(&format!("EVAL \"{SET_KEY}\" 1 hold 1"), "-WRONGTYPE")]);
+
+    TestNode::start("require_request_ids = true").connect_resp().assert_replies(&[
+        (&format!("EVAL \"{SET_KEY}\" 1 a 1"), "-ERR the node has require_request_ids"),
+        (&format!("ONCE id EVAL \"{SET_KEY}\" 1 a 2"), "+OK"),
+        ("EVAL_RO \"return redis.call('GET',KEYS[1])\" 1 a", "2"),
+    ]);
+}
+
+#[test]
+fn reader_runs_only_scripts_that_do_not_write() {
+    TestNode::start(REQUIRE_TOKENS).connect_resp().assert_replies(&[
+        ("EVAL_RO return(1) 0", "-NOAUTH"),
+        (&format!("AUTH {READ_TOKEN}"), "+OK"),
+        (&format!("EVAL \"{SET_KEY}\" 1 a 1"), "-NOPERM"),
+        (&format!("EVAL_RO \"{SET_KEY}\" 1 a 1"), "-ERR Write commands are not allowed"),
+        ("SCRIPT FLUSH", "-NOPERM"),
+        ("EVAL_RO \"return redis.call('EXISTS',KEYS[1])\" 1 a", ":0"),
+    ]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn script_that_tests_a_key_twice_across_its_expiry_gets_one_answer() {
+    let source = "local first = redis.call('EXISTS', KEYS[1]) for _ = 1, 1e6 do end \
+                  redis.call('SET', KEYS[2], first) return {first, redis.call('EXISTS', KEYS[1])}";
+    let cluster = TestCluster::start(create_options(3, &[])).await;
+    let mut client = connect_node(&cluster, NodeId(2));
+    client.assert_replies(&[("SET a 1 PX 1000", "+OK")]);
+    let mut replies = Vec::new();
+    wait_until("the key has expired", || {
+        replies.push(client.execute(&["EVAL", source, "2", "a", "b"]));
+        replies.last().unwrap() != "*2 :1 :1"
+    });
+    assert!(replies.len() > 1 && replies.last().unwrap() == "*2 :0 :0", "{replies:?}");
+    client.assert_replies(&[("GET b", "0")]);
+    cluster.verify_replicas().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_id_works_with_eval_after_noscript_from_a_restarted_or_other_node() {
+    let cluster = TestCluster::start(create_options(3, &[])).await;
+    let mut client = connect_node(&cluster, NodeId(1));
+    let hash = client.execute(&["SCRIPT", "LOAD", INCREMENT]);
+    let by_hash = |request_id| format!("ONCE {request_id} EVALSHA {hash} 1 a");
+    let by_source = |request_id| format!("ONCE {request_id} EVAL \"{INCREMENT}\" 1 a");
+    client.assert_replies(&[(&by_hash("first"), ":1")]);
+    cluster.kill_nodes(&[NodeId(1)]).await.unwrap();
+    cluster.restart_nodes(&[NodeId(1)]).await;
+    for node in [NodeId(1), NodeId(2)] {
+        let mut client = connect_node(&cluster, node);
+        client
+            .assert_replies(&[(&by_hash("first"), "-NOSCRIPT"), (&by_hash("second"), "-NOSCRIPT")]);
+        assert_eq!(execute_until_answered(&mut client, &by_source("first")), ":1");
+        assert_eq!(execute_until_answered(&mut client, &by_source("second")), ":2");
+        assert_eq!(execute_until_answered(&mut client, &by_hash("second")), ":2");
+        assert_eq!(execute_until_answered(&mut client, "GET a"), "2");
+    }
+}

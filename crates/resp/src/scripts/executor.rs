@@ -1,0 +1,106 @@
+//! Runs scripts on threads of their own, which start with the first script.
+//!
+//! Every script starts with a small budget. One that exceeds it leaves its round, and starts again on a separate thread with
+//! the full budget. So a script that loops costs the other scripts only the small budget.
+
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tokio::sync::oneshot;
+
+use super::job::{Job, ScriptClient};
+use super::keyspace::Keyspace;
+use super::sandbox::{Budget, Sandbox};
+use super::values::ScriptReply;
+
+const SHORT_BUDGET: Budget =
+    Budget { cpu_time: Duration::from_millis(2), memory_size: 1 << 20, source_size: 16 << 10 };
+const LONG_BUDGET: Budget =
+    Budget { cpu_time: Duration::from_millis(250), memory_size: 32 << 20, source_size: usize::MAX };
+/// The time after which a round starts no further script.
+const MAX_ROUND_TIME: Duration = Duration::from_millis(10);
+/// The memory of the replies above which a round starts no further script.
+const MAX_ROUND_REPLY_SIZE: usize = 1 << 20;
+
+static SHORT_POOL: LazyLock<ThreadPool> = LazyLock::new(|| create_pool("script", 2));
+static LONG_POOL: LazyLock<ThreadPool> = LazyLock::new(|| create_pool("long-script", 1));
+
+/// Which budget and threads a round has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Short,
+    /// A round has only the first call of one job.
+    Long,
+}
+
+/// What the scripts of a round have done.
+#[derive(Debug)]
+pub struct Execution {
+    pub keyspace: Keyspace,
+    /// For each of the leading jobs, the replies of its leading calls. They are empty if the first needs [`Lane::Long`].
+    pub replies: Vec<Vec<ScriptReply>>,
+    pub reply_size: usize,
+}
+
+fn create_pool(name: &'static str, thread_count: usize) -> ThreadPool {
+    (ThreadPoolBuilder::new().num_threads(thread_count).stack_size(8 << 20))
+        .thread_name(move |_| name.to_owned())
+        .panic_handler(|_| tracing::error!("a script has caused a panic, and has had no effect"))
+        .build()
+        .expect("the script threads start")
+}
+
+/// Runs `jobs` in their order on `keyspace`, in a turn of `client`. Returns `None` if all are withdrawn, or after a panic.
+pub async fn execute_jobs(
+    jobs: Vec<Arc<Job>>,
+    keyspace: Keyspace,
+    lane: Lane,
+    client: &ScriptClient,
+) -> Option<Execution> {
+    let (pool, turn) = match lane {
+        Lane::Short => (&SHORT_POOL, &client.short_turn),
+        Lane::Long => (&LONG_POOL, &client.long_turn),
+    };
+    let _turn = turn.lock().await;
+    let (sender, receiver) = oneshot::channel();
+    pool.spawn(move || {
+        if !jobs.iter().all(|job| job.is_withdrawn()) {
+            _ = sender.send(run_jobs(&jobs, keyspace, lane));
+        }
+    });
+    receiver.await.ok()
+}
+
+fn run_jobs(jobs: &[Arc<Job>], keyspace: Keyspace, lane: Lane) -> Execution {
+    let (budget, max_call_count) = match lane {
+        Lane::Short => (SHORT_BUDGET, usize::MAX),
+        Lane::Long => (LONG_BUDGET, 1),
+    };
+    let start_time = Instant::now();
+    let mut execution = Execution { keyspace, replies: Vec::new(), reply_size: 0 };
+    let mut is_full = false;
+    for (index, job) in jobs.iter().enumerate() {
+        // A long pipeline leaves time for the jobs behind it.
+        let end_time = start_time + MAX_ROUND_TIME * (index as u32 + 1) / jobs.len() as u32;
+        let mut replies = Vec::new();
+        for call in job.calls.iter().take(max_call_count) {
+            let (reply, size) = match Sandbox::run_call(call, &mut execution.keyspace, budget) {
+                Ok(reply) => reply,
+                Err(_) if lane == Lane::Short => break,
+                Err(limit) => (ScriptReply::Error(limit.to_string()), 0),
+            };
+            replies.push(reply);
+            execution.reply_size += size;
+            is_full = execution.reply_size > MAX_ROUND_REPLY_SIZE;
+            if is_full || Instant::now() > end_time {
+                break;
+            }
+        }
+        execution.replies.push(replies);
+        if is_full || start_time.elapsed() > MAX_ROUND_TIME {
+            break;
+        }
+    }
+    execution
+}

@@ -1,0 +1,186 @@
+//! The copy of a script's keys, on which `redis.call` executes.
+
+use bytes::Bytes;
+use epochkv_kv::{
+    Condition, Expiry, LifetimeOperation, MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_RESULT_BYTES, MAX_VALUE_SIZE, Operation,
+    OperationResult, ReadResult, TimeBounds, TransactionOperation, WriteResult, WriteStatus,
+};
+
+use super::command::Access;
+use crate::arguments::{CommandError, quote_argument};
+use crate::catalog::{Handler, Specification};
+use crate::handshake::SessionCommand;
+use crate::reply::Reply;
+use crate::several_keys::TransactionCommand;
+use crate::writes::find_status_error;
+
+/// The largest total size of the written values. The rest of a transaction is for its receipt, its keys and its request ID.
+const MAX_WRITTEN_SIZE: usize = MAX_TRANSACTION_BYTES
+    - MAX_VALUE_SIZE
+    - 4 * MAX_TRANSACTION_KEY_BYTES
+    - 32 * MAX_REQUEST_ID_SIZE;
+
+#[derive(Clone, Debug)]
+struct Entry {
+    key: Bytes,
+    read_version: u64,
+    was_present: bool,
+    state: ReadResult,
+    /// How the commit gives the key the deadline of `state`. A duration starts at the commit, so a lock never ends early.
+    expiry: Expiry,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Keyspace {
+    /// Ascending by key.
+    entries: Vec<Entry>,
+    /// The time of all commands, so that no key expires during a script.
+    pub unix_ms: u64,
+}
+
+impl Entry {
+    fn is_changed(&self) -> bool {
+        self.state.version != self.read_version && (self.was_present || self.state.value.is_some())
+    }
+
+    fn apply_operation(&mut self, mut operation: Operation, unix_ms: u64) -> WriteResult {
+        let new_expiry = operation.find_timed_expiry_mut().map(|expiry| {
+            expiry.assign_time(TimeBounds { earliest_ms: unix_ms, latest_ms: unix_ms });
+            *expiry
+        });
+        let result = operation.apply_to_state(&mut self.state);
+        self.expiry = match (self.state.lifetime.find_deadline(), new_expiry) {
+            (None, _) => Expiry::Never,
+            (Some(_), Some(expiry)) if result.status == WriteStatus::Applied => expiry,
+            (Some(_), _) => self.expiry,
+        };
+        result
+    }
+
+    /// Returns the operation that fails unless the key has `read_version`, and stores `state`.
+    fn create_commit_operation(&self) -> Operation {
+        let condition = Condition::VersionEquals(self.read_version);
+        match (self.state.value.clone(), self.expiry) {
+            _ if !self.is_changed() => Operation::Check { condition },
+            (None, _) => Operation::Delete { condition },
+            (Some(value), expiry) => {
+                LifetimeOperation::Put { value, condition, returns_previous: false, expiry }.into()
+            }
+        }
+    }
+}
+
+impl Keyspace {
+    /// Returns the copy of the ascending `keys`, which have `states`.
+    pub fn new(keys: &[Bytes], states: impl IntoIterator<Item = ReadResult>) -> Self {
+        let entries = keys.iter().zip(states).map(|(key, state)| Entry {
+            key: key.clone(),
+            read_version: state.version,
+            was_present: state.value.is_some(),
+            state,
+            expiry: Expiry::Keep,
+        });
+        Self { entries: entries.collect(), unix_ms: 0 }
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.entries.iter().any(Entry::is_changed)
+    }
+
+    /// Returns the size of the values.
+    pub fn get_size(&self) -> usize {
+        self.entries.iter().filter_map(|entry| entry.state.value.as_ref()).map(Bytes::len).sum()
+    }
+
+    /// Iterates over each key, with the operation that checks its version and stores its change.
+    pub fn iter_commit_operations(&self) -> impl Iterator<Item = (&Bytes, Operation)> {
+        self.entries.iter().map(|entry| (&entry.key, entry.create_commit_operation()))
+    }
+
+    /// Executes `command`, a name and its arguments, and returns the reply that Redis gives. An error means that Redis
+    /// would do something else, so the script must end without effect.
+    pub fn execute_command(
+        &mut self,
+        command: &[Bytes],
+        access: Access,
+    ) -> Result<Reply, CommandError> {
+        let specification = match Specification::match_command(command) {
+            Err(CommandError::ArgumentCount(_)) => {
+                let message = "ERR Wrong number of args calling Redis command from script";
+                return Ok(Reply::from_error(message));
+            }
+            result => result?,
+        };
+        if specification.handler.is_write() && access < Access::Write {
+            let message = "ERR Write commands are not allowed from read-only scripts.";
+            return Ok(Reply::from_error(message));
+        }
+        let parsed = TransactionCommand::parse_key_command(specification, &command[1..]);
+        match (parsed, specification.handler, &command[1..]) {
+            (Some(Ok(command)), ..) => self.apply_command(command, access),
+            (Some(Err(error @ CommandError::Unsupported(..))), ..) => Err(error),
+            (Some(Err(error)), ..) => Ok(Reply::from_error(error)),
+            (_, Handler::Session(SessionCommand::Time), _) => Ok(Reply::from_time(self.unix_ms)),
+            (_, Handler::Session(SessionCommand::Ping), []) => Ok(Reply::Status("PONG")),
+            (_, Handler::Session(SessionCommand::Ping | SessionCommand::Echo), [text]) => {
+                Ok(Reply::Bulk(text.clone()))
+            }
+            _ => Err(CommandError::Unsupported(
+                format!("{} inside a script", specification.name.to_ascii_uppercase()),
+                "a script can only read and write its declared keys",
+            )),
+        }
+    }
+
+    fn apply_command(
+        &mut self,
+        TransactionCommand { operations, format }: TransactionCommand,
+        access: Access,
+    ) -> Result<Reply, CommandError> {
+        let indexes = (operations.iter())
+            .map(|item| self.validate_operation(item, access))
+            .collect::<Result<Vec<_>, _>>()?;
+        let earlier_entries = operations[0].is_required.then(|| self.entries.clone());
+        let (mut results, mut result_size) = (Vec::new(), 0);
+        for (item, index) in operations.into_iter().zip(indexes) {
+            let result = self.entries[index].apply_operation(item.operation, self.unix_ms);
+            if item.is_required && result.status != WriteStatus::Applied {
+                self.entries = earlier_entries.expect("a command requires all operations or none");
+                return Ok(find_status_error(result.status).unwrap_or(Reply::Integer(0)));
+            }
+            result_size += result.previous_value.as_ref().map_or(0, Bytes::len);
+            require_size("result_size", result_size, MAX_TRANSACTION_RESULT_BYTES)?;
+            results.push(OperationResult::Exact(result));
+        }
+        let changed_entries = self.entries.iter().filter(|entry| entry.is_changed());
+        let written_values = changed_entries.filter_map(|entry| entry.state.value.as_ref());
+        require_size("written_size", written_values.map(Bytes::len).sum(), MAX_WRITTEN_SIZE)?;
+        Ok(format.format_reply(&results, self.unix_ms))
+    }
+
+    /// Returns the index of the entry on which `item` operates, if a script with `access` may execute it.
+    fn validate_operation(
+        &self,
+        item: &TransactionOperation,
+        access: Access,
+    ) -> Result<usize, CommandError> {
+        if matches!(item.operation, Operation::Add { .. }) && access < Access::UpdateCounters {
+            return Err(CommandError::CounterWithoutId("EVAL".into()));
+        }
+        (item.operation.validate_arguments())
+            .map_err(|error| CommandError::Invalid(error.to_string()))?;
+        self.entries.binary_search_by(|entry| entry.key.cmp(&item.key)).map_err(|_| {
+            let key = quote_argument(&item.key);
+            CommandError::Invalid(format!("the script uses the key {key}, which is not in KEYS"))
+        })
+    }
+}
+
+/// Fails if `size`, which the error calls `name`, exceeds `max_size`.
+pub fn require_size(name: &str, size: usize, max_size: usize) -> Result<(), CommandError> {
+    match size <= max_size {
+        true => Ok(()),
+        false => Err(CommandError::Invalid(format!("{name} {size} exceeds max_{name} {max_size}"))),
+    }
+}

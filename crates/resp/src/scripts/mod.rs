@@ -1,0 +1,31 @@
+//! Lua scripts: `EVAL`, `EVALSHA` and `SCRIPT`.
+//!
+//! No replica runs a script. The node that takes it reads the declared keys, runs it on that copy, and commits the changes
+//! as one transaction that checks each key's version. After a conflict it runs the script again.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`command`], [`cache`] | Parse the commands, and keep the sources |
+//! | [`scheduler`] | Lets the scripts on the same keys share a round: a read, their runs and a commit |
+//! | [`commit`], [`receipt`] | Build the transactions, also under `ONCE` |
+//! | [`executor`] | Runs a round's scripts on threads of their own |
+//! | [`sandbox`], [`lua_patterns`], [`values`] | The interpreter and its limits |
+//! | [`keyspace`] | Executes `redis.call` on the copy |
+
+mod cache;
+mod command;
+mod commit;
+mod executor;
+mod job;
+mod keyspace;
+mod lua_patterns;
+mod receipt;
+mod sandbox;
+mod scheduler;
+mod values;
+
+pub use cache::ScriptCache;
+pub use command::{ScriptCall, ScriptCommand, is_flush};
+pub use job::{Job, Outcome, ScriptClient};
+pub use receipt::{derive_next_id, is_conflict_record};
+pub use scheduler::Scheduler;

@@ -1,0 +1,328 @@
+//! A Lua 5.1 interpreter that runs one script at a time, within a [`Budget`]. `sandbox.lua` defines what a script can reach.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::rc::Rc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use epochkv_kv::MAX_TRANSACTION_BYTES;
+use epochkv_platform::clock::get_thread_cpu_us;
+use mlua::chunk::ChunkMode;
+use mlua::{
+    Function, HookTriggers, IntoLuaMulti, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table,
+    Value, VmState,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::cache::{Script, compute_sha1_text};
+use super::command::{Access, ScriptCall};
+use super::keyspace::{Keyspace, require_size};
+use super::lua_patterns::{Capture, find_match};
+use super::values::{ScriptReply, convert_argument, convert_result, convert_to_lua};
+use crate::arguments::CommandError;
+use crate::reply::Reply;
+
+/// The count of instructions between two checks of the time. One instruction can copy all of a script's memory.
+const HOOK_INTERVAL: u32 = 64;
+/// The memory above which an interpreter is replaced after a run.
+const MAX_IDLE_MEMORY_SIZE: usize = 1 << 20;
+/// The most compiled scripts that an interpreter keeps, with their sources.
+const MAX_COMPILED_COUNT: usize = 64;
+/// The longest message of an error that ends a script.
+const MAX_MESSAGE_LENGTH: usize = 1024;
+
+/// The limits of one run.
+#[derive(Clone, Copy, Debug)]
+pub struct Budget {
+    pub cpu_time: Duration,
+    pub memory_size: usize,
+    /// The largest source that is compiled.
+    pub source_size: usize,
+}
+
+/// The part of a [`Budget`] that a run has exceeded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExceededLimit {
+    #[error("ERR the script exceeds max_script_cpu_time {0:?}, and has had no effect")]
+    Time(Duration),
+    #[error("ERR the script exceeds max_script_memory_size {0}, and has had no effect")]
+    Memory(usize),
+}
+
+/// What the host functions know about the current run.
+struct RunState {
+    keyspace: RefCell<Keyspace>,
+    access: Cell<Access>,
+    budget: Cell<Budget>,
+    /// The earliest time at which the CPU time can be used up, and the thread's CPU time at which it is.
+    deadline: Cell<(Instant, u64)>,
+    random: RefCell<Option<SmallRng>>,
+}
+
+pub struct Sandbox {
+    lua: Lua,
+    state: Rc<RunState>,
+    /// What `sandbox.lua` returns.
+    runner: Function,
+    compiled_scripts: HashMap<String, (Bytes, Function)>,
+}
+
+impl RunState {
+    /// Fails once the run has used its CPU time. Only a system call reads that, so the wall clock comes first.
+    fn check_time(&self) -> mlua::Result<()> {
+        let (earliest_time, end_cpu_us) = self.deadline.get();
+        if Instant::now() >= earliest_time {
+            let remaining_us = end_cpu_us.checked_sub(get_thread_cpu_us()).ok_or_else(|| {
+                mlua::Error::external(ExceededLimit::Time(self.budget.get().cpu_time))
+            })?;
+            self.deadline.set((Instant::now() + Duration::from_micros(remaining_us), end_cpu_us));
+        }
+        Ok(())
+    }
+
+    fn execute_command(&self, lua: &Lua, arguments: &MultiValue) -> mlua::Result<Value> {
+        self.check_time()?;
+        let texts = arguments.iter().filter_map(Value::as_string);
+        let size = texts.map(|text| text.as_bytes().len()).sum();
+        require_size("command_size", size, MAX_TRANSACTION_BYTES).map_err(mlua::Error::external)?;
+        let reply = match arguments.iter().map(convert_argument).collect::<Option<Vec<_>>>() {
+            None => {
+                Reply::from_error("ERR Lua redis lib command arguments must be strings or integers")
+            }
+            Some(command) if command.is_empty() => Reply::from_error(
+                "ERR Please specify at least one argument for this redis lib call",
+            ),
+            Some(command) => {
+                (self.keyspace.borrow_mut().execute_command(&command, self.access.get()))
+                    .map_err(mlua::Error::external)?
+            }
+        };
+        convert_to_lua(lua, reply)
+    }
+
+    fn repeat_text(&self, lua: &Lua, text: &[u8], count: f64) -> mlua::Result<LuaString> {
+        let memory_size = self.budget.get().memory_size;
+        match text.len().saturating_mul(count as usize) <= memory_size {
+            true => lua.create_string(text.repeat(count as usize)),
+            false => Err(mlua::Error::external(ExceededLimit::Memory(memory_size))),
+        }
+    }
+
+    /// Returns the results of `string.find` for a `pattern` without its anchor.
+    fn find_pattern(
+        &self,
+        lua: &Lua,
+        (subject, position, pattern, is_anchored): (LuaString, f64, LuaString, bool),
+    ) -> mlua::Result<MultiValue> {
+        let (subject, pattern) = (subject.as_bytes(), pattern.as_bytes());
+        let start = convert_position(position, subject.len());
+        let Some((range, captures)) =
+            find_match(&subject, &pattern, start, is_anchored, &|| self.check_time())?
+        else {
+            return Value::Nil.into_lua_multi(lua);
+        };
+        let mut results = (range.start + 1, range.end).into_lua_multi(lua)?;
+        for capture in captures {
+            results.push_back(match capture {
+                Capture::Text(range) => Value::String(lua.create_string(&subject[range])?),
+                Capture::Position(index) | Capture::Open(index) => {
+                    Value::Number(index as f64 + 1.0)
+                }
+            });
+        }
+        Ok(results)
+    }
+}
+
+/// Returns the index for the Lua `position` in a string of `size` bytes. A negative one counts from the end.
+fn convert_position(position: f64, size: usize) -> usize {
+    let index = if position < 0.0 { size as f64 + position.trunc() } else { position - 1.0 };
+    (index as usize).min(size)
+}
+
+/// Returns the results of a plain `string.find`, in linear time.
+fn find_text(
+    lua: &Lua,
+    (subject, position, text): (LuaString, f64, LuaString),
+) -> mlua::Result<MultiValue> {
+    let (subject, text) = (subject.as_bytes(), text.as_bytes());
+    let start = convert_position(position, subject.len());
+    match memchr::memmem::find(&subject[start..], &text) {
+        Some(offset) => (start + offset + 1, start + offset + text.len()).into_lua_multi(lua),
+        None => Value::Nil.into_lua_multi(lua),
+    }
+}
+
+/// Returns the table `host` of `sandbox.lua`.
+fn create_host_table(lua: &Lua, state: &Rc<RunState>) -> mlua::Result<Table> {
+    let states: [_; 5] = std::array::from_fn(|_| state.clone());
+    let [command_state, repeat_state, pattern_state, seed_state, random_state] = states;
+    let abort = |_: &Lua, message: String| -> mlua::Result<()> {
+        Err(mlua::Error::external(CommandError::Invalid(message)))
+    };
+    let execute_command =
+        move |lua: &Lua, arguments: MultiValue| command_state.execute_command(lua, &arguments);
+    let repeat_text = move |lua: &Lua, (text, count): (LuaString, f64)| {
+        repeat_state.repeat_text(lua, &text.as_bytes(), count)
+    };
+    let find_pattern = move |lua: &Lua, arguments| pattern_state.find_pattern(lua, arguments);
+    let compute_sha1 = |_: &Lua, text: LuaString| Ok(compute_sha1_text(&text.as_bytes()));
+    let set_random_seed = move |_: &Lua, seed: f64| {
+        seed_state.random.replace(Some(SmallRng::seed_from_u64(seed.to_bits())));
+        Ok(())
+    };
+    let draw_random_fraction = move |_: &Lua, ()| {
+        let mut random = random_state.random.borrow_mut();
+        Ok(random.get_or_insert_with(|| SmallRng::from_rng(&mut rand::rng())).random::<f64>())
+    };
+    lua.create_table_from([
+        ("abort", lua.create_function(abort)?),
+        ("execute_command", lua.create_function(execute_command)?),
+        ("repeat_text", lua.create_function(repeat_text)?),
+        ("find_pattern", lua.create_function(find_pattern)?),
+        ("find_text", lua.create_function(find_text)?),
+        ("compute_sha1", lua.create_function(compute_sha1)?),
+        ("set_random_seed", lua.create_function(set_random_seed)?),
+        ("draw_random_fraction", lua.create_function(draw_random_fraction)?),
+    ])
+}
+
+/// Returns the start of an error's `message`, without a stack trace.
+fn shorten_message(message: &str) -> String {
+    let message = message.split("\nstack traceback:").next().unwrap_or_default();
+    message.chars().take(MAX_MESSAGE_LENGTH).collect()
+}
+
+/// Returns the message of an `error` that has ended a script without effect, or the part of `budget` that it has exceeded.
+fn describe_error(error: &mlua::Error, budget: Budget) -> Result<String, ExceededLimit> {
+    if let Some(&limit) = error.downcast_ref::<ExceededLimit>() {
+        return Err(limit);
+    }
+    let message = match error {
+        mlua::Error::CallbackError { cause, .. } => return describe_error(cause, budget),
+        mlua::Error::MemoryError(_) => return Err(ExceededLimit::Memory(budget.memory_size)),
+        mlua::Error::RuntimeError(message) if message.starts_with("not enough memory") => {
+            return Err(ExceededLimit::Memory(budget.memory_size));
+        }
+        mlua::Error::SyntaxError { message, .. } => {
+            return Ok(format!(
+                "ERR Error compiling script (new function): {}",
+                shorten_message(message)
+            ));
+        }
+        mlua::Error::ExternalError(error) => error.to_string(),
+        mlua::Error::RuntimeError(message) => format!("ERR {message}"),
+        error => format!("ERR {error}"),
+    };
+    Ok(format!("{}; the script has had no effect", shorten_message(&message)))
+}
+
+impl Sandbox {
+    fn create(budget: Budget) -> mlua::Result<Self> {
+        let libraries = StdLib::TABLE | StdLib::STRING | StdLib::MATH;
+        let lua = Lua::new_with(libraries, LuaOptions::default())?;
+        let state = Rc::new(RunState {
+            keyspace: RefCell::default(),
+            access: Access::Compile.into(),
+            budget: budget.into(),
+            deadline: (Instant::now(), 0).into(),
+            random: None.into(),
+        });
+        let host = create_host_table(&lua, &state)?;
+        let runner = lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call(host)?;
+        let hook_state = state.clone();
+        lua.set_hook(HookTriggers::new().every_nth_instruction(HOOK_INTERVAL), move |_, _| {
+            hook_state.check_time().map(|()| VmState::Continue)
+        })?;
+        Ok(Self { lua, state, runner, compiled_scripts: HashMap::new() })
+    }
+
+    /// Runs `call` on this thread's interpreter, and returns its reply and that reply's memory.
+    ///
+    /// As in Redis, `keyspace` keeps the writes before an ordinary error. It is unchanged if the script has exceeded a limit,
+    /// or has tried something that is not supported.
+    pub fn run_call(
+        call: &ScriptCall,
+        keyspace: &mut Keyspace,
+        budget: Budget,
+    ) -> Result<(ScriptReply, usize), ExceededLimit> {
+        thread_local!(static IDLE_SANDBOX: Cell<Option<Sandbox>> = const { Cell::new(None) });
+        if call.script.source.len() > budget.source_size {
+            return Err(ExceededLimit::Time(budget.cpu_time));
+        }
+        let mut sandbox = (IDLE_SANDBOX.take())
+            .unwrap_or_else(|| Self::create(budget).expect("sandbox.lua has no error"));
+        sandbox.state.keyspace.replace(keyspace.clone());
+        let result = sandbox.execute_call(call, budget);
+        let changed_keyspace = sandbox.state.keyspace.take();
+        if sandbox.lua.used_memory() <= MAX_IDLE_MEMORY_SIZE {
+            IDLE_SANDBOX.set(Some(sandbox));
+        }
+        match result {
+            Ok(reply) => {
+                *keyspace = changed_keyspace;
+                Ok(reply)
+            }
+            Err(error) => describe_error(&error, budget).map(create_error_reply),
+        }
+    }
+
+    fn execute_call(
+        &mut self,
+        call: &ScriptCall,
+        budget: Budget,
+    ) -> mlua::Result<(ScriptReply, usize)> {
+        let end_cpu_us = get_thread_cpu_us() + budget.cpu_time.as_micros() as u64;
+        self.state.deadline.set((Instant::now() + budget.cpu_time, end_cpu_us));
+        self.state.budget.set(budget);
+        self.state.access.set(call.access);
+        self.state.random.take();
+        self.lua.set_memory_limit(self.lua.used_memory() + budget.memory_size)?;
+        let (function, hash) = (self.compile_script(&call.script)?, &call.script.hash);
+        if call.access == Access::Compile {
+            return Ok((ScriptReply::Bulk(hash.clone().into()), hash.len()));
+        }
+        let (keys, arguments) = call.arguments.split_at(call.declared_key_count);
+        let arguments = (function, self.create_list(keys)?, self.create_list(arguments)?);
+        match self.runner.call(arguments)? {
+            (true, result) => convert_result(result),
+            (false, message) => {
+                let message = message.as_string().map(LuaString::to_string_lossy);
+                let message = shorten_message(&message.unwrap_or_default());
+                Ok(create_error_reply(format!("{message} script: {hash}")))
+            }
+        }
+    }
+
+    fn compile_script(&mut self, script: &Script) -> mlua::Result<Function> {
+        if let Some((source, function)) = self.compiled_scripts.get(&script.hash)
+            && *source == script.source
+        {
+            return Ok(function.clone());
+        }
+        // The interpreter does not verify bytecode.
+        let chunk = self.lua.load(&script.source[..]).set_mode(ChunkMode::Text);
+        let function = chunk.set_name("@user_script").into_function().inspect_err(|error| {
+            let is_invalid = matches!(error, mlua::Error::SyntaxError { .. });
+            script.is_invalid.fetch_or(is_invalid, Ordering::Relaxed);
+        })?;
+        if self.compiled_scripts.len() == MAX_COMPILED_COUNT {
+            self.compiled_scripts.clear();
+        }
+        self.compiled_scripts
+            .insert(script.hash.clone(), (script.source.clone(), function.clone()));
+        Ok(function)
+    }
+
+    fn create_list(&self, items: &[Bytes]) -> mlua::Result<Table> {
+        self.lua.create_sequence_from(items.iter().map(|item| mlua::BString::from(&item[..])))
+    }
+}
+
+fn create_error_reply(message: String) -> (ScriptReply, usize) {
+    let size = message.len();
+    (ScriptReply::Error(message), size)
+}

@@ -1,0 +1,297 @@
+//! Lets one node's scripts on the same keys share a round: one read, their runs in order, and one commit.
+//!
+//! Each set of keys has at most one round at a time, so those scripts never conflict with each other. A job's reply is
+//! linearizable in one of two ways:
+//!
+//! - The round changes a key. Its commit starts after the job has arrived, and checks the version of every key.
+//! - It changes none, and the request that read the keys started after the job had arrived. Later jobs wait for the next read.
+//!
+//! After a conflict, the next round starts from the state that the aborted commit has returned. After a success it reads
+//! again, which leaves a round trip for the other nodes. So nodes that contend for a key take turns.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use epochkv_kv::{TransactionResult, TransactionStatus, WriteStatus};
+use epochkv_node::{Refusal, Request, Response};
+use epochkv_runtime::{Awaited, NodeHandle};
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::command::ScriptCall;
+use super::commit::{CommitLayout, convert_read_response, create_read_request};
+use super::executor::{Execution, Lane, execute_jobs};
+use super::job::{Job, Outcome, ScriptClient};
+use super::keyspace::Keyspace;
+use super::receipt::{Receipt, derive_next_id, find_stored_reply};
+use super::values::ScriptReply;
+use crate::reply::Reply;
+use crate::task::generate_request_id;
+use crate::writes::find_status_error;
+
+/// A job that has no outcome yet. Dropping it gives [`Outcome::Unfinished`].
+struct Member {
+    job: Arc<Job>,
+    client: Arc<ScriptClient>,
+    sender: oneshot::Sender<Outcome>,
+    /// Whether the job arrived before the request that has read the runner's `keyspace`.
+    precedes_read: bool,
+    /// Under `ONCE`, the ID of the next commit, once an earlier one has aborted.
+    derived_id: Option<Bytes>,
+}
+
+pub struct Scheduler {
+    node: NodeHandle,
+    /// For each set of keys that has a runner, the jobs that it has not taken.
+    arrivals: Mutex<HashMap<Vec<Bytes>, Vec<Member>>>,
+}
+
+/// Runs the rounds on one set of keys until no job is left.
+struct Runner {
+    scheduler: Arc<Scheduler>,
+    keys: Vec<Bytes>,
+    lane: Lane,
+    members: VecDeque<Member>,
+    /// The state for the next round, if no read is needed.
+    keyspace: Option<Keyspace>,
+    has_seen_conflict: bool,
+}
+
+/// The jobs that a commit applies, each with its replies.
+type Participants = Vec<(Member, Vec<ScriptReply>)>;
+
+impl Member {
+    fn get_first_call(&self) -> &ScriptCall {
+        &self.job.calls[0]
+    }
+
+    fn send_outcome(self, outcome: Outcome) {
+        // A connection that has closed needs none.
+        _ = self.sender.send(outcome);
+    }
+
+    fn send_replies(self, replies: Vec<ScriptReply>) {
+        self.send_outcome(Outcome::Replies(replies.into_iter().map(Reply::from).collect()));
+    }
+}
+
+impl Scheduler {
+    pub fn new(node: NodeHandle) -> Self {
+        Self { node, arrivals: Mutex::default() }
+    }
+
+    /// Queues `job`, and returns the future of its outcome.
+    pub fn submit_job(
+        self: &Arc<Self>,
+        job: Arc<Job>,
+        client: Arc<ScriptClient>,
+    ) -> impl Future<Output = Outcome> + use<> {
+        let ((sender, receiver), keys) = (oneshot::channel(), job.calls[0].keys.clone());
+        let member = Member { job, client, sender, precedes_read: false, derived_id: None };
+        match self.arrivals.lock().entry(keys) {
+            Entry::Occupied(mut entry) => entry.get_mut().push(member),
+            Entry::Vacant(entry) => {
+                entry.insert(Vec::new());
+                self.spawn_runner(member, Lane::Short);
+            }
+        }
+        receiver.map(|outcome| outcome.unwrap_or(Outcome::Unfinished))
+    }
+
+    fn spawn_runner(self: &Arc<Self>, member: Member, lane: Lane) {
+        let runner = Runner {
+            scheduler: self.clone(),
+            keys: member.get_first_call().keys.clone(),
+            lane,
+            members: [member].into(),
+            keyspace: None,
+            has_seen_conflict: false,
+        };
+        tokio::spawn(runner.run_rounds());
+    }
+}
+
+impl Runner {
+    async fn run_rounds(mut self) {
+        while self.take_arrivals() {
+            match self.keyspace.take() {
+                Some(keyspace) => self.run_round(keyspace).await,
+                None => self.read_keys().await,
+            }
+        }
+    }
+
+    /// Adds the new jobs to `members`, and removes the withdrawn ones. Returns false, and ends the runner, if none is left.
+    fn take_arrivals(&mut self) -> bool {
+        self.members.retain(|member| !member.job.is_withdrawn());
+        if self.lane == Lane::Short {
+            let mut arrivals = self.scheduler.arrivals.lock();
+            self.members
+                .extend(arrivals.get_mut(&self.keys).expect("a runner has its entry").drain(..));
+            if self.members.is_empty() {
+                arrivals.remove(&self.keys);
+            }
+        }
+        !self.members.is_empty()
+    }
+
+    /// Executes `request`, which may return a state for all present `members`.
+    async fn execute_request(&mut self, request: Request, client: &ScriptClient) -> Response {
+        self.members.iter_mut().for_each(|member| member.precedes_read = true);
+        let charge = client.memory.create_charge(request.get_size(), Awaited::Node);
+        self.scheduler.node.execute_for(&client.memory, request, charge).await
+    }
+
+    async fn read_keys(&mut self) {
+        let Some(request) = create_read_request(&self.keys) else {
+            self.keyspace = Some(Keyspace::default());
+            return;
+        };
+        let client = self.members[0].client.clone();
+        let response = self.execute_request(request, &client).await;
+        match convert_read_response(&self.keys, response) {
+            Ok(keyspace) => self.keyspace = Some(keyspace),
+            Err(refusal) => (self.members.drain(..))
+                .for_each(|member| member.send_outcome(Outcome::Refused(refusal.clone()))),
+        }
+    }
+
+    /// Runs the leading jobs on `keyspace`, and commits their changes.
+    async fn run_round(&mut self, mut keyspace: Keyspace) {
+        let (client, first_job) = (self.members[0].client.clone(), self.members[0].job.clone());
+        let is_under_once = first_job.calls[0].request_id.is_some();
+        // The other jobs pass those under `ONCE`. They are of other connections, so they have no order.
+        let (mut members, others): (VecDeque<_>, _) = self.members.drain(..).partition(|member| {
+            Arc::ptr_eq(&member.job, &first_job)
+                || first_job.calls[0].can_share_commit(member.get_first_call())
+        });
+        self.members = others;
+        let jobs = members.iter().map(|member| member.job.clone()).collect();
+        let mut charge = client.memory.create_charge(keyspace.get_size(), Awaited::Node);
+        keyspace.unix_ms = self.scheduler.node.get_request_id_time_ms();
+        let Some(Execution { keyspace: changed_keyspace, replies, reply_size }) =
+            execute_jobs(jobs, keyspace.clone(), self.lane, &client).await
+        else {
+            return;
+        };
+        charge.increase_within_budget(reply_size);
+        let needs_commit = is_under_once || changed_keyspace.has_changes();
+        let (mut participants, mut late_members) = (Vec::new(), Vec::new());
+        for (member, replies) in members.drain(..replies.len()).zip(replies) {
+            if replies.is_empty() {
+                self.scheduler.spawn_runner(member, Lane::Long);
+            } else if needs_commit {
+                participants.push((member, replies));
+            } else if member.precedes_read || self.keys.is_empty() {
+                member.send_replies(replies);
+            } else {
+                late_members.push(member);
+            }
+        }
+        self.members.extend(late_members.into_iter().chain(members));
+        if is_under_once && let Some((member, replies)) = participants.pop() {
+            self.commit_once(member, replies, changed_keyspace, &keyspace).await;
+        } else if !participants.is_empty() {
+            self.commit_shared(participants, &changed_keyspace).await;
+        }
+    }
+
+    /// Puts `members`, whose commit has had no effect, back at the front.
+    fn requeue_members(&mut self, members: impl DoubleEndedIterator<Item = Member>) {
+        for member in members.rev() {
+            member.job.abort_commit();
+            self.members.push_front(member);
+        }
+    }
+
+    async fn commit_shared(&mut self, participants: Participants, keyspace: &Keyspace) {
+        let request_id = generate_request_id(self.scheduler.node.get_request_id_time_ms());
+        let (mut members, replies): (Vec<_>, Vec<_>) = participants.into_iter().unzip();
+        if !members.iter().all(|member| member.job.begin_commit(&request_id)) {
+            return self.requeue_members(members.into_iter());
+        }
+        members.iter_mut().for_each(|member| member.precedes_read = true);
+        let layout = CommitLayout::new(self.keys.len(), false, self.has_seen_conflict);
+        let request = Request::Transaction(layout.create_commit(keyspace, request_id, None));
+        match self.execute_request(request, &members[0].client).await {
+            Response::Transaction(TransactionResult {
+                status: TransactionStatus::Applied, ..
+            }) => {
+                members
+                    .into_iter()
+                    .zip(replies)
+                    .for_each(|(member, replies)| member.send_replies(replies));
+            }
+            // The connection of a withdrawn job can cancel the commit.
+            Response::Transaction(TransactionResult {
+                status: TransactionStatus::Aborted | TransactionStatus::Cancelled,
+                operations,
+            }) => {
+                self.has_seen_conflict = true;
+                self.keyspace = layout.find_keyspace(&self.keys, &operations);
+                self.requeue_members(members.into_iter());
+            }
+            Response::Refused(refusal) => {
+                members.into_iter().for_each(|member| refuse_commit(member, refusal.clone()));
+            }
+            _ => {}
+        }
+    }
+
+    /// Commits the one call of `member`, which has changed `read_keyspace` to `keyspace`. It stores the reply, also without a change.
+    async fn commit_once(
+        &mut self,
+        mut member: Member,
+        replies: Vec<ScriptReply>,
+        mut keyspace: Keyspace,
+        read_keyspace: &Keyspace,
+    ) {
+        let call = member.get_first_call();
+        let receipt = Receipt::new(call, &replies[0]).unwrap_or_else(|error| {
+            keyspace = read_keyspace.clone();
+            let reply = ScriptReply::Error(format!("{error}; the script has had no effect"));
+            Receipt::new(call, &reply).expect("an error fits in a receipt")
+        });
+        let request_id = (member.derived_id.clone().or_else(|| call.request_id.clone()))
+            .expect("the call is under ONCE");
+        if !member.job.begin_commit(&request_id) {
+            return;
+        }
+        let layout = CommitLayout::new(self.keys.len(), true, member.derived_id.is_some());
+        let commit = layout.create_commit(&keyspace, request_id.clone(), Some(&receipt));
+        let result = match self.execute_request(Request::Transaction(commit), &member.client).await
+        {
+            Response::Transaction(result) => result,
+            Response::Refused(refusal) => return refuse_commit(member, refusal),
+            _ => return,
+        };
+        let status = match result.status {
+            TransactionStatus::Applied => {
+                let reply = result.operations[0].find_exact().and_then(find_stored_reply);
+                return member.send_replies(vec![reply.unwrap_or_else(|| ScriptReply::Error(
+                    "NORESULT the script was applied, but its reply is no longer stored, or its keys are too large".into(),
+                ))]);
+            }
+            TransactionStatus::Aborted => {
+                // The results can be those that an earlier attempt has stored, so no job may take them for a read.
+                self.members.iter_mut().for_each(|other| other.precedes_read = false);
+                self.keyspace = layout.find_keyspace(&self.keys, &result.operations);
+                member.derived_id = Some(derive_next_id(&request_id));
+                return self.requeue_members([member].into_iter());
+            }
+            TransactionStatus::Cancelled => WriteStatus::Cancelled,
+            TransactionStatus::IdExpired => WriteStatus::IdExpired,
+            TransactionStatus::IdMismatch => WriteStatus::IdMismatch,
+        };
+        let error = find_status_error(status).expect("a status of the request ID is an error");
+        member.send_outcome(Outcome::Replies(vec![error]));
+    }
+}
+
+fn refuse_commit(member: Member, refusal: Refusal) {
+    member.job.abort_commit();
+    member.send_outcome(Outcome::Refused(refusal));
+}
