@@ -1,6 +1,8 @@
 """Sends the same random commands to epochkv and to Redis 8.8, and compares the replies' bytes."""
 
+import hashlib
 import random
+import re
 import socket
 from collections.abc import Callable, Iterator
 
@@ -31,8 +33,49 @@ TRANSACTION_COMMANDS = {b"multi", b"exec", b"discard", b"watch", b"unwatch"}
 # or describes itself in the reply.
 COMMANDS_WITH_OTHER_TESTS = {
     *(b"scan", b"resolve", b"commit"),
-    *(b"auth", b"command", b"config", b"hello", b"info", b"quit"),
+    *(b"auth", b"command", b"config", b"hello", b"info", b"quit", b"time"),
 }
+SCRIPT_COMMANDS = {b"eval", b"evalsha", b"eval_ro", b"evalsha_ro", b"script"}
+
+# Returns the replies to the commands in ARGV, each of which starts with its argument count.
+COMMAND_SCRIPT = b"""
+local replies, index = {}, 1
+while index <= #ARGV do
+  local last = index + ARGV[index]
+  replies[#replies + 1] = redis.%s(unpack(ARGV, index + 1, last))
+  index = last + 1
+end
+return replies
+"""
+# Applies each function that takes a pattern.
+PATTERN_SCRIPT = b"""
+local subject, pattern, start = ARGV[1], ARGV[2], tonumber(ARGV[3])
+local matches = {}
+for first, second in subject:gmatch(pattern) do matches[#matches + 1] = {first, second} end
+return {
+  {subject:find(pattern, start)}, {subject:find(pattern, start, true)},
+  {subject:match(pattern, start)}, matches, {subject:gsub(pattern, "<%0%1%%>")},
+  {subject:gsub(pattern, {a = "x", [1] = 2}, 2)},
+  {subject:gsub(pattern, function(first, second) return second end)},
+}
+"""
+PATTERN_TOKENS = rb"a b . %a %d %S %. [ab] [^a] [a-c1] []] [%d-] (a) (.-) (%w+) ()".split()
+PATTERN_TOKENS += rb"%b() %f[%w] ((a)b?) $ ^ a* b+ .- %d? [^b]*".split()
+LUA_EXPRESSIONS = [
+    *("nil", "true", "false", "3.99", "-3.99", "2^53", "'a\\0b'", "{1, nil, 2}", "{1, {2, {'x'}}}"),
+    *("{ok = 'FINE'}", "{err = 'CODE text'}", "{1, {err = 'CODE a'}, false}", "function() end"),
+    *("redis.error_reply('CODE text')", "redis.error_reply('text')", "redis.status_reply('A')"),
+    *("redis.sha1hex('')", "redis.replicate_commands()", "redis.log(redis.LOG_DEBUG, 'a')"),
+    *("redis.call('ping')", "redis.call('echo', 12)", "redis.call('echo', 0.1)", "redis.call()"),
+    *("redis.call('echo', 2^53)", "redis.pcall('echo', {})", "#redis.call('time')"),
+    *("{pcall(redis.call, 'get')}", "{pcall(error, 'a')}", "{xpcall(error, type)}"),
+    *("error('a')", "error({err = 'CODE a'})", "nil + 1", "1 +", "{KEYS, ARGV, _G.ARGV}"),
+    *("('ab'):rep(3)", "('ab'):rep(-1)", "('%5.2f|%q'):format(1, 'a')", "{unpack({1, 2, 3}, 2)}"),
+    *("math.floor(7.5) + math.max(1, 2)", "math.random(4, 4)", "table.concat({1, 'b'}, ',')"),
+    "(function(t) table.insert(t, 1, 5) table.insert(t, 0) table.sort(t) return t end)({3, 4})",
+    "(function(t) return {table.remove(t, 1), table.remove(t), t, table.remove({})} end)({1,2,3})",
+    "(function(t) table.sort(t, function(a, b) return a > b end) return t end)({1, 3, 2})",
+]
 
 
 class Connection:
@@ -215,6 +258,26 @@ class CommandGenerator:
         ends = [[b"EXEC"], [b"ONCE", self.random.randbytes(12), b"EXEC"], [b"DISCARD"]]
         return commands + self.random.choices([*ends, [b"EXEC", b"1"]], [10, 5, 1, 1])
 
+    def generate_script(self) -> Command:
+        """Return a script that runs up to five commands, sometimes by its hash or under ONCE."""
+        arguments: Command = []
+        for _ in range(self.random.choice([1, 2, 5])):
+            command = self.generate_command()
+            command = translate_for_redis(command)
+            # Lua numbers have 53 bits, and Redis converts a larger one by undefined behavior.
+            is_large = command[0].lower()[:4] in (b"incr", b"decr")
+            if command[0].lower() in (b"select", b"client", b"ping") or is_large:
+                command = [b"INCRBY", self.keys[0] + b"/counter", self.choose_value()[:3]]
+            arguments += [b"%d" % len(command), *command]
+        source = COMMAND_SCRIPT % self.random.choice([b"call", b"pcall"])
+        name = self.random.choice([b"EVAL", b"EVALSHA"] * 4 + [b"EVAL_RO", b"EVALSHA_RO"])
+        script = hashlib.sha1(source).hexdigest().encode() if b"SHA" in name else source
+        keys = [*self.keys, self.keys[0] + b"/counter"]
+        command = [name, script, b"%d" % len(keys), *keys, *arguments]
+        if not name.endswith(b"_RO") and self.random.random() < 0.3:
+            return [b"ONCE", self.random.randbytes(12), *command]
+        return command
+
     def generate_pipeline(self) -> list[Command]:
         """Return 1 to 100 commands or transactions, and then reads of every key."""
         commands: list[Command] = []
@@ -288,6 +351,65 @@ def test_replies_are_equal(
             assert is_same_reply(*replies), (replies, commands[max(index - 15, 0) : index + 1])
 
 
+def assert_same_script_replies(
+    subject: Connection, reference: Connection, commands: list[Command]
+) -> None:
+    """Compare the replies to `commands`. Only Redis adds the line number to a script's error."""
+    expected = reference.execute_pipeline([translate_for_redis(item) for item in commands])
+    actual = subject.execute_pipeline(commands)
+    for command, reply, expected_reply in zip(commands, actual, expected, strict=True):
+        expected_reply = re.sub(rb", on @user_script:\d+\.", b"", expected_reply)
+        assert is_same_reply(reply, expected_reply), (reply, expected_reply, command)
+
+
+@pytest.mark.parametrize("protocol", [b"2", b"3"])
+def test_commands_in_scripts_are_equal(
+    subject: Connection, reference: Connection, prefix: str, protocol: bytes
+) -> None:
+    """Scripts keep their order among each other and among plain commands on their keys."""
+    generator = CommandGenerator(int(protocol), prefix)
+    for connection in (subject, reference):
+        connection.execute_pipeline([[b"HELLO", protocol]])
+    loads = [[b"SCRIPT", b"LOAD", COMMAND_SCRIPT % name] for name in (b"call", b"pcall")]
+    for _ in range(40):
+        choices = [generator.generate_script] * 4 + [generator.generate_command]
+        commands = [generate() for generate in generator.random.choices(choices, k=25)]
+        reads = [[name, key] for key in generator.keys for name in (b"GET", b"PEXPIRETIME")]
+        assert_same_script_replies(subject, reference, loads + commands + reads)
+
+
+def test_lua_values_are_equal(subject: Connection, reference: Connection) -> None:
+    """Results, errors and the replaced library functions are those of Redis."""
+    commands = [[b"EVAL", f"return {text}".encode(), b"0", b"x"] for text in LUA_EXPRESSIONS]
+    assert_same_script_replies(subject, reference, commands)
+
+
+def test_lua_patterns_are_equal(subject: Connection, reference: Connection) -> None:
+    """The node has its own matcher."""
+    generator = random.Random(0)
+    commands = []
+    for _ in range(3000):
+        text = bytes(generator.choices(b"aaabbc1(). ]", k=generator.randrange(10)))
+        pattern = b"".join(generator.choices(PATTERN_TOKENS, k=generator.randrange(5)))
+        pattern = generator.choice([b"%s"] * 9 + [b"(.)%s%%1"]) % pattern
+        start = b"%d" % generator.choice([1, 1, 1, 3, -2, 0, 20, -20])
+        commands.append([b"EVAL", PATTERN_SCRIPT, b"0", text, pattern, start])
+    assert_same_script_replies(subject, reference, commands)
+
+
+def test_script_cache_is_equal(subject: Connection, reference: Connection) -> None:
+    """SCRIPT and the arguments of EVAL have the replies of Redis."""
+    digest, invalid_digest = (hashlib.sha1(text).hexdigest() for text in (b"return(1)", b"("))
+    for line in [
+        *("SCRIPT FLUSH", f"EVALSHA {digest} 0", "SCRIPT LOAD return(1)", "SCRIPT LOAD ("),
+        *(f"EVALSHA {digest.upper()} 0", f"SCRIPT EXISTS {digest} {invalid_digest} x"),
+        *("SCRIPT FLUSH ASYNC", f"SCRIPT EXISTS {digest}", "EVAL return(1) 0"),
+        *(f"EVALSHA_RO {digest} 0", "SCRIPT FLUSH x", "SCRIPT LOAD", "SCRIPT EXISTS", "SCRIPT"),
+        *("EVAL return(1) 1", "EVAL return(1) -1", "EVAL return(1) x", "EVAL return(1)"),
+    ]:
+        assert_same_script_replies(subject, reference, [line.encode().split()])
+
+
 def test_deadlines_are_rounded_as_in_redis(
     subject: Connection, reference: Connection, prefix: str
 ) -> None:
@@ -326,4 +448,4 @@ def test_every_supported_command_is_covered(subject: Connection) -> None:
     supported = set(subject.execute_pipeline([[b"COMMAND", b"LIST"]])[0].split(b"\r\n")[2::2])
     generator = CommandGenerator(0, "")
     generated = {b"once", *generator.writes, *generator.others, *TRANSACTION_COMMANDS}
-    assert supported == generated | COMMANDS_WITH_OTHER_TESTS
+    assert supported == generated | SCRIPT_COMMANDS | COMMANDS_WITH_OTHER_TESTS
