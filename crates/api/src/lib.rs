@@ -13,6 +13,7 @@ mod recent_latency;
 mod refusal;
 mod status;
 mod text;
+mod watch;
 
 pub use clock_jumps::ClockJumps;
 pub use command::{CommandTicket, OperatorCommand};
@@ -24,3 +25,4 @@ pub use recent_latency::RecentLatency;
 pub use refusal::Refusal;
 pub use status::*;
 pub use text::{format_count, format_nodes, join_items};
+pub use watch::{WatchStatus, WatchTarget};

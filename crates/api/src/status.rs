@@ -92,6 +92,9 @@ pub struct NodeStatus {
     /// be lost. Unset until enough clocks have reported to this process.
     #[serde(default)]
     pub clock_jumps_since_s: Option<u32>,
+    /// The totals of the node's watches.
+    #[serde(default)]
+    pub watches: crate::WatchStatus,
     /// The keys and values in unanswered requests, and in the commands that the replicas' logs retain.
     #[serde(default)]
     pub in_flight_bytes: u64,

@@ -27,6 +27,7 @@ use crate::{
     },
     dispatcher::{Dispatcher, Input, Recipient},
     request_clock::RequestClock,
+    watch::WatchConnections,
 };
 
 /// Reads and writes keys.
@@ -41,6 +42,7 @@ pub struct Client {
     in_flight_count: Arc<AtomicUsize>,
     max_in_flight: usize,
     clock: RequestClock,
+    watch_connections: Arc<WatchConnections>,
 }
 
 impl Client {
@@ -51,8 +53,20 @@ impl Client {
         let in_flight_count = Arc::<AtomicUsize>::default();
         let dispatcher = Dispatcher::connect(options, in_flight_count.clone()).await?;
         let clock = dispatcher.get_clock();
+        let watch_connections = Arc::new(WatchConnections::new(dispatcher.get_connector()));
         tokio::spawn(dispatcher.run(receiver));
-        Ok(Self { inputs, in_flight_count, max_in_flight, clock })
+        Ok(Self { inputs, in_flight_count, max_in_flight, clock, watch_connections })
+    }
+
+    pub(crate) fn get_watch_connections(&self) -> &WatchConnections {
+        &self.watch_connections
+    }
+
+    /// Returns the addresses that a watch tries, in order.
+    pub(crate) async fn list_watch_addresses(&self) -> Result<Vec<String>, Refusal> {
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.inputs.send(Input::WatchAddresses(sender));
+        receiver.await.map_err(|_| Refusal::invalid("the client's runtime has stopped"))
     }
 
     /// Returns a new request ID, which the cluster remembers for at least `lifetime_s` seconds. It has the cluster's time, so it is

@@ -45,9 +45,10 @@ impl Error {
     pub fn is_retryable(&self) -> bool {
         use RefusalReason::*;
         match self {
-            Self::Refused(refusal) => {
-                !matches!(refusal.reason, Invalid | Full | Unauthenticated | PermissionDenied)
-            }
+            Self::Refused(refusal) => !matches!(
+                refusal.reason,
+                Invalid | Full | Unauthenticated | PermissionDenied | CursorExpired
+            ),
             Self::Unknown { .. } => true,
             Self::IdExpired { .. } | Self::IdMismatch { .. } => false,
         }
@@ -146,6 +147,7 @@ impl From<Refusal> for Status {
             | RefusalReason::ShuttingDown
             | RefusalReason::Unspecified => Code::Unavailable,
             RefusalReason::Uninitialized => Code::FailedPrecondition,
+            RefusalReason::CursorExpired => Code::OutOfRange,
             RefusalReason::Unauthenticated => Code::Unauthenticated,
             RefusalReason::PermissionDenied => Code::PermissionDenied,
         };

@@ -32,6 +32,7 @@ mod request;
 mod request_clock;
 mod scan;
 mod transport;
+mod watch;
 
 pub use admin::AdminClient;
 pub use builders::{HoldBuilder, RequestBuilder, TransactionBuilder, WriteBuilder, convert_to_ms};
@@ -41,7 +42,7 @@ pub use diagnosis::{
     Diagnosis, RangeHealth, ReplicaObservation, describe_ranges, find_blocked_drains,
     find_unverified_disks,
 };
-pub use epochkv_api::RecentLatency;
+pub use epochkv_api::{RecentLatency, WatchTarget};
 pub use epochkv_kv::{
     Command, Condition, Deadline, Expiry, ExpiryCondition, Hold, HoldAction, HoldLeg, HoldRequest,
     HoldResult, Lifetime, LifetimeOperation, Operation, OperationResult, ReadResult, Scan,
@@ -54,8 +55,9 @@ pub use options::{ClientOptions, TlsOptions, Token};
 pub use procedures::{
     NodeReport, RangeReport, Survey, Verification, VerificationFailure, WaitOptions,
 };
-pub use proto::{FaultRules, ProcessUsage};
+pub use proto::{FaultRules, ProcessUsage, WatchEvent};
 pub use request::{
     Completion, CompletionReceiver, CompletionSink, Reply, Request, Submission,
     create_completion_channel, create_request_id, get_unix_ms,
 };
+pub use watch::{Watch, WatchUpdate};

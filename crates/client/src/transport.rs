@@ -98,10 +98,21 @@ impl Connector {
     }
 
     pub(crate) async fn connect(&self, address: &str) -> Result<Connection, Refusal> {
+        self.connect_with_windows(address, (WINDOW_SIZE, WINDOW_SIZE)).await
+    }
+
+    /// Like [`Self::connect`], with the HTTP/2 flow-control windows of each stream and of the connection.
+    pub(crate) async fn connect_with_windows(
+        &self,
+        address: &str,
+        (stream_size, connection_size): (u32, u32),
+    ) -> Result<Connection, Refusal> {
         let endpoint = self.create_endpoint(address).map_err(|error| {
             Refusal::invalid(format!("endpoint {address:?} is invalid: {}", find_cause(&error)))
         })?;
         let channel = endpoint
+            .initial_stream_window_size(stream_size)
+            .initial_connection_window_size(connection_size)
             .connect()
             .await
             .map_err(|error| self.convert_connect_error(address, &error))?;
@@ -135,8 +146,6 @@ impl Connector {
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
-            .initial_stream_window_size(WINDOW_SIZE)
-            .initial_connection_window_size(WINDOW_SIZE)
             .max_frame_size(MAX_FRAME_SIZE);
         match &self.tls {
             Some(tls) => endpoint.tls_config(ClientTlsConfig::clone(tls)),

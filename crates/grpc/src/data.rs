@@ -160,6 +160,15 @@ impl KeyValue for DataService {
         Ok(Response::new(proto::RangeStarts { starts }))
     }
 
+    type WatchStream = super::watch::WatchStream;
+
+    async fn watch(
+        &self,
+        request: Request<proto::WatchRequest>,
+    ) -> Result<Response<Self::WatchStream>, Status> {
+        Ok(Response::new(super::watch::start_watch(&self.gate, request).await?))
+    }
+
     type ExecuteStream = futures::stream::Empty<Result<proto::ResponseBatch, Status>>;
 
     async fn execute(

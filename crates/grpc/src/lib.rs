@@ -17,6 +17,7 @@ mod request_body;
 mod requests;
 mod scan_queue;
 mod stream;
+mod watch;
 mod yielding_socket;
 
 use std::time::Duration;

@@ -142,6 +142,17 @@ impl Snapshot {
                     node.duplicate_processes.len() as u64,
                 ),
                 ("pending_requests", "Requests in flight.", node.pending_request_count),
+                ("watches", "Open watches of this node's clients.", node.watches.watch_count),
+                (
+                    "watch_subscriptions",
+                    "Subscriptions of watches to this node's replicas.",
+                    node.watches.subscription_count,
+                ),
+                (
+                    "watch_buffer_bytes",
+                    "Changes that wait for a watcher or are in transit to its node.",
+                    node.watches.buffered_bytes,
+                ),
             ],
         )?;
         let events = node.counters.iter().map(|(name, &count)| (name.as_str(), count));

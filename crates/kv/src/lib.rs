@@ -57,9 +57,10 @@ pub use snapshot::{
     SnapshotQuery, SnapshotResolver,
 };
 pub use store::{
-    ACCESS_GROUP_SIZE, Access, ExpiringKey, ExpiryChange, IdFingerprint, LostRecords,
-    MAX_COPIED_VALUE_SIZE, MemoryUse, PermanentRequestStats, Store, StoreChunks, StoreStats,
-    TransactionProgress, compute_id_fingerprint, is_id_in_sets, prefetch_accesses,
+    ACCESS_GROUP_SIZE, Access, ChangeSelection, ExpiringKey, ExpiryChange, IdFingerprint,
+    LostRecords, MAX_COPIED_VALUE_SIZE, MemoryUse, PermanentRequestStats, ScanBudget, Store,
+    StoreChunks, StoreStats, TransactionProgress, compute_id_fingerprint, is_id_in_sets,
+    prefetch_accesses,
 };
 pub use transaction::{
     Attempt, AttemptOutcome, MAX_PART_RESULT_BYTES, MAX_READ_OPERATION_COUNT,

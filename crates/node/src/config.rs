@@ -64,6 +64,8 @@ pub struct Settings {
     pub max_range_backlog: usize,
     /// The total size of unacknowledged frames to one peer above which they are dropped, unless they are draining.
     pub max_link_buffer_bytes: usize,
+    /// The size of the changes that wait for the watchers of this node, above which the slowest of those fall behind.
+    pub max_watch_buffer_bytes: usize,
     /// The size of the stored data above which writes that could grow it are refused.
     pub max_data_bytes: u64,
     /// The size above which a range is split.
@@ -96,6 +98,7 @@ impl Default for Settings {
             max_pending_bytes: 128 << 20,
             max_range_backlog: 30_000,
             max_link_buffer_bytes: 256 << 20,
+            max_watch_buffer_bytes: 128 << 20,
             max_data_bytes: 8 << 30,
             max_range_bytes: 64 << 20,
             max_log_bytes: 512 << 20,

@@ -28,6 +28,7 @@ pub(crate) enum Work {
     Command {
         instance: Instance,
         is_origin: bool,
+        is_watched: bool,
     },
     Read {
         request_number: u64,

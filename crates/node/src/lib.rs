@@ -9,6 +9,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `node` | Owns the parts, and calls them in order |
+//! | `watches` | `Watches` serves the watches of clients, and sends the replicas' changes to those of any node |
 //! | `expiry` | `Expiry` assigns deadlines, runs the requests on holds, and ends overdue keys and holds |
 //! | `transactions` | `Transactions` runs attempts across ranges, answers from the views of queues, and settles them |
 //! | `execution` | Runs the released commands and reads, and answers their requests |
@@ -65,6 +66,7 @@ mod state_events;
 mod state_machine;
 mod transactions;
 mod transfer;
+mod watches;
 
 pub use admission::{Cycle, Intake};
 pub use api::*;
@@ -78,6 +80,7 @@ pub use durability::{
 };
 pub use epochkv_api::{
     DuplicateProcess, NodeStatus, PeerStatus, Refusal, ReplicaState, ReplicaStatus, StateDigest,
+    WatchTarget,
 };
 pub use epochkv_control::ClusterVersion;
 pub use execution::Parallelism;
@@ -87,3 +90,6 @@ pub use job::{Job, JobResult};
 pub use memory::SMALL_PAYLOAD_BYTES;
 pub use node::{Node, open_node, open_node_with_position_files};
 pub use range_copy::{CopyRequest, RangeCopy};
+pub use watches::{
+    WATCH_HEARTBEAT_INTERVAL, WatchCommand, WatchError, WatchRequest, WatchResult, WatchUpdate,
+};

@@ -2,13 +2,15 @@
 //!
 //! Voters, execution tasks, closings and followers all report here, so a consumer misses no executed change. A replica
 //! that loads a snapshot or replays its own log at a start reports nothing for that. The views of transactions consume the
-//! queue events of voters.
+//! queue events of voters, and watches the changes of the ranges that they have marked.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use epochkv_consensus::{RangeId, Release};
 use epochkv_kv::{
     ApplySink, Attempt, InlineKey, KeyChange, KeyQueue, QueueEvent, RetainedOutcome, ScanPage,
 };
+
+use crate::format::{decode_change, encode_change};
 
 /// A key with a queue or a retained outcome.
 #[derive(Debug)]
@@ -48,11 +50,30 @@ pub(crate) struct ViewEvent {
     pub input: ViewInput,
 }
 
+/// The changes of watched ranges, each range's in the order of its executions.
+#[derive(Debug, Default)]
+pub(crate) struct WatchedChanges(Vec<u8>);
+
+impl WatchedChanges {
+    fn push_change(&mut self, range: RangeId, change: KeyChange) {
+        self.0.extend_from_slice(&range.0.to_le_bytes());
+        encode_change(change, &mut self.0);
+    }
+
+    pub fn iter_changes(&self) -> impl Iterator<Item = (RangeId, KeyChange<'_>)> {
+        let mut input = &self.0[..];
+        std::iter::from_fn(move || {
+            Some((RangeId(input.try_get_u64_le().ok()?), decode_change(&mut input)?))
+        })
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct StateEvents {
     change_count: u64,
     queue_event_count: u64,
     view_events: Vec<ViewEvent>,
+    watched_changes: WatchedChanges,
 }
 
 impl StateEvents {
@@ -61,6 +82,7 @@ impl StateEvents {
         self.change_count += later.change_count;
         self.queue_event_count += later.queue_event_count;
         self.view_events.append(&mut later.view_events);
+        self.watched_changes.0.append(&mut later.watched_changes.0);
     }
 
     /// Iterates over the event counters that are not 0, by name.
@@ -78,7 +100,15 @@ impl StateEvents {
         release: Release,
         request_number: Option<u64>,
     ) -> CommandSink<'_> {
-        CommandSink { events: self, range, release, request_number }
+        CommandSink { events: self, range, release, request_number, watched_range: None }
+    }
+
+    pub fn has_watched_changes(&self) -> bool {
+        !self.watched_changes.0.is_empty()
+    }
+
+    pub fn take_watched_changes(&mut self) -> WatchedChanges {
+        std::mem::take(&mut self.watched_changes)
     }
 
     pub fn push_view_event(&mut self, event: ViewEvent) {
@@ -101,11 +131,23 @@ pub(crate) struct CommandSink<'a> {
     range: Option<RangeId>,
     release: Release,
     request_number: Option<u64>,
+    watched_range: Option<RangeId>,
+}
+
+impl CommandSink<'_> {
+    /// Returns a sink that also keeps the changes for the watches of `watched_range`, if there is one.
+    #[inline]
+    pub fn with_watched_range(self, watched_range: Option<RangeId>) -> Self {
+        Self { watched_range, ..self }
+    }
 }
 
 impl ApplySink for CommandSink<'_> {
-    fn push_change(&mut self, _: KeyChange) {
+    fn push_change(&mut self, change: KeyChange) {
         self.events.change_count += 1;
+        if let Some(range) = self.watched_range {
+            self.events.watched_changes.push_change(range, change);
+        }
     }
 
     fn push_queue_event(&mut self, key: &[u8], event: QueueEvent) {

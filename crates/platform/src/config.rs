@@ -422,6 +422,12 @@ impl ServerConfig {
             ),
             ("settings.max_pending_bytes", settings.max_pending_bytes as u64, 1, u64::MAX),
             ("settings.max_link_buffer_bytes", settings.max_link_buffer_bytes as u64, 1, u64::MAX),
+            (
+                "settings.max_watch_buffer_bytes",
+                settings.max_watch_buffer_bytes as u64,
+                4 << 20,
+                u64::MAX,
+            ),
             ("settings.max_range_bytes", settings.max_range_bytes, 1, u64::MAX),
             ("settings.max_log_bytes", settings.max_log_bytes, 1, u64::MAX),
             ("settings.transfer_bytes_per_s", settings.transfer_bytes_per_s, 1, 1 << 40),

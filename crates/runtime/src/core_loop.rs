@@ -272,6 +272,7 @@ impl CoreLoop {
         for result in inputs.job_results.drain(..) {
             self.node.handle_job_result(result);
         }
+        self.handle.get_watch_queue().submit_commands(&mut self.node);
         for call in inputs.calls.drain(..) {
             let send_reply = call(&mut self.node);
             call_replies.push_back((self.node.request_sync(), send_reply));
@@ -331,6 +332,7 @@ impl CoreLoop {
         }
         self.executors.start_tasks(tasks);
         self.cycle.pending.complete_requests(responses, self.handle.get_request_metrics());
+        self.handle.get_watch_queue().send_results(&mut self.node);
         let synced_position = self.node.get_synced_position();
         while let Some((_, send_reply)) =
             self.cycle.call_replies.pop_front_if(|(position, _)| *position <= synced_position)

@@ -15,6 +15,7 @@ use super::large_writes::LargeWrites;
 use super::responses::{self, Caller, ResponseReceiver, ResponseSink};
 use super::{ClientMemory, MemoryBudget};
 use crate::request_metrics::RequestMetrics;
+use crate::watches::WatchQueue;
 
 /// The time after which a core thread that does not answer counts as stalled.
 pub const CORE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -137,6 +138,7 @@ struct HandleState {
     request_id_offset_ms: AtomicI64,
     supports_batches: AtomicBool,
     memory_budget: MemoryBudget,
+    watch_queue: WatchQueue,
 }
 
 /// The way to reach the node from any thread.
@@ -163,6 +165,7 @@ impl NodeHandle {
             request_id_offset_ms: AtomicI64::new(NO_OFFSET),
             supports_batches: AtomicBool::new(false),
             memory_budget: MemoryBudget::new(buffer_bytes),
+            watch_queue: WatchQueue::default(),
         }))
     }
 
@@ -355,6 +358,10 @@ impl NodeHandle {
     /// Returns the counts of the bytes and datagrams between this node and its peers.
     pub fn get_transport_counters(&self) -> &Arc<epochkv_transport::TransportCounters> {
         &self.0.transport_counters
+    }
+
+    pub(super) fn get_watch_queue(&self) -> &WatchQueue {
+        &self.0.watch_queue
     }
 
     pub(super) fn notify_event(&self) {

@@ -38,6 +38,7 @@ mod state_directories;
 mod status_reads;
 mod submitter;
 mod thread_policy;
+mod watches;
 
 pub use client_memory::{
     Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, MemoryBudget, REQUEST_OVERHEAD,
@@ -48,3 +49,4 @@ pub use handle::{CORE_TIMEOUT, NodeHandle};
 pub use responses::{ResponseReceiver, ResponseSink};
 pub use startup::start_runtime;
 pub use submitter::Submitter;
+pub use watches::NodeWatch;

@@ -6,6 +6,7 @@
 mod capacity;
 mod syncs_and_leases;
 mod transactions;
+mod watches;
 
 use epochkv_node::ClusterVersion;
 
@@ -52,6 +53,8 @@ pub enum Family {
     Holds,
     /// Nodes whose disks and memory fill and empty, so that ranges continue without them and move their replicas.
     Capacity,
+    /// Watchers in the scenarios of other families.
+    Watches,
 }
 
 impl Scenario {
@@ -79,6 +82,7 @@ impl Scenario {
             Family::TransactionFaults => Self::draw_transactions_in_family(seed, random),
             Family::TransactionRecovery => Self::draw_transaction_recovery(seed, random),
             Family::Capacity => Self::draw_replicated(seed).with_full_nodes(random),
+            Family::Watches => Self::draw_watches(seed, random),
             Family::Holds => Self::draw_holds(seed, random),
             Family::TransactionOrder => Self::draw_transaction_order(seed, random),
         }

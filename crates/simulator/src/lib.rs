@@ -46,6 +46,7 @@ mod snapshots;
 mod transactions;
 mod upgrade;
 mod votes;
+mod watchers;
 mod workload;
 
 pub use cpu::CpuCosts;
@@ -58,4 +59,5 @@ pub use scenario::Scenario;
 pub use script::Action;
 pub use simulation::run_scenario;
 pub use transactions::TransactionKind;
+pub use watchers::{Mirror, WatchAction};
 pub use workload::OperationKind;

@@ -27,6 +27,7 @@ const MAX_FLUSH_PAUSE_US: u64 = 4_000;
 pub(crate) enum Input {
     Frame(Vec<u8>),
     Request(u64, Request),
+    Watch(u64, epochkv_node::WatchCommand),
     JobResult(Box<JobResult>),
     Initialize(Box<Genesis>),
     DeclareLost(NodeId),
@@ -94,6 +95,7 @@ impl Process {
                 Err(error) => return Err(error.to_string()),
             },
             Input::Request(call_id, request) => self.node.handle_request(call_id, request),
+            Input::Watch(watch_id, command) => self.node.handle_watch_command(watch_id, command),
             Input::JobResult(result) => self.node.handle_job_result(*result),
             // It stands for the past of an upgraded cluster, whose clocks may have been ahead.
             Input::Initialize(genesis) if genesis.cluster_version == ClusterVersion::V1 => {
@@ -219,6 +221,7 @@ impl Simulation {
 
     fn handle_outputs(&mut self, index: usize, outputs: Outputs) -> Result<(), Failure> {
         self.check_counted_votes(index)?;
+        self.handle_watch_results(index)?;
         let Outputs { frames, responses, jobs, tasks, addresses, batch } = outputs;
         // The node runs the others itself, as it does when a thread is late.
         tasks.iter().step_by(2).for_each(ExecutionTask::run);
@@ -313,7 +316,7 @@ impl Simulation {
             .try_for_each(|(call_id, response)| self.handle_response(sender, call_id, response))
     }
 
-    fn get_process(&mut self, index: usize) -> &mut Process {
+    pub fn get_process(&mut self, index: usize) -> &mut Process {
         self.machines[index].process.as_mut().expect("the process is running")
     }
 

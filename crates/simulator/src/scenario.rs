@@ -76,6 +76,8 @@ pub struct Scenario {
     pub expiring_id_probability: f64,
     /// The probability that a write starts a batch.
     pub batch_probability: f64,
+    /// The count of clients that watch keys.
+    pub watcher_count: usize,
     /// The transactions, each as often as its weight. Without any, the run also lacks their keys and their final checks.
     pub transactions: Vec<TransactionKind>,
     /// The probability that a new operation is one of `transactions`.
@@ -150,6 +152,7 @@ impl Scenario {
             operation_interval_us: duration_us / random.draw_log_uniform(40..=400),
             expiring_id_probability: random.choose_item(&[0.0, 0.0, 0.2, 0.9]),
             batch_probability: 0.0,
+            watcher_count: 0,
             transactions: Vec::new(),
             transaction_probability: 0.0,
             is_strictly_serializable: false,
@@ -192,6 +195,7 @@ impl Scenario {
             operations: OperationKind::ESSENTIAL.into(),
             operation_interval_us: 200_000,
             batch_probability: 0.0,
+            watcher_count: 0,
             transactions: Vec::new(),
             transaction_probability: 0.0,
             is_strictly_serializable: false,

@@ -86,6 +86,10 @@ impl Workload {
         self.keys.iter().chain(self.transaction_keys.iter_keys())
     }
 
+    pub fn is_written_once(&self, key: &Bytes) -> bool {
+        self.write_once_keys.contains(key)
+    }
+
     pub fn find_key_index(&self, key: &[u8]) -> Option<usize> {
         self.keys.binary_search_by(|other| other[..].cmp(key)).ok()
     }

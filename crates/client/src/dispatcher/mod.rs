@@ -72,6 +72,8 @@ pub(crate) enum Input {
     Bulk(Vec<Submission>, CompletionSink),
     /// Asks for at most that many starts of ranges in the interval.
     RangeStarts(KeyInterval, usize, oneshot::Sender<Vec<Bytes>>),
+    /// Asks for the addresses that a watch tries.
+    WatchAddresses(oneshot::Sender<Vec<String>>),
 }
 
 /// A message from one of the dispatcher's own tasks.
@@ -175,6 +177,10 @@ impl Dispatcher {
         }
     }
 
+    pub(crate) fn get_connector(&self) -> Connector {
+        self.connector.clone()
+    }
+
     pub(crate) fn get_clock(&self) -> RequestClock {
         self.connector.clock.clone()
     }
@@ -223,6 +229,7 @@ impl Dispatcher {
                 let tag = self.pending.insert(Pending::new(request, recipient, deadline));
                 self.start_attempt(tag);
             }
+            Input::WatchAddresses(sender) => drop(sender.send(self.router.list_watch_addresses())),
             Input::RangeStarts(interval, max_count, sender) => {
                 let _ = sender
                     .send(self.router.get_directory().list_range_starts(&interval, max_count));

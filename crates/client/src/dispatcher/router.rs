@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use epochkv_api::{Directory, NodeId};
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -18,6 +19,7 @@ use super::{
 /// A replica counts as near while its stream opened within this percentage of the fastest one's time, plus the margin.
 const NEAR_PERCENT: u32 = 150;
 const NEAR_MARGIN: Duration = Duration::from_millis(20);
+const WATCH_ADDRESSES_PER_GROUP: usize = 5;
 
 /// The connections, and the directory that maps keys to them.
 pub(super) struct Router {
@@ -57,6 +59,20 @@ impl Router {
 
     pub(super) fn get_directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// Returns some nodes of the region, some of the user's endpoints and some other nodes, each group in a random order.
+    pub(super) fn list_watch_addresses(&self) -> Vec<String> {
+        let endpoints = Vec::from_iter(0..self.endpoint_count);
+        let listed = Vec::from_iter(self.node_connections.values().copied());
+        let mut addresses = Vec::new();
+        for group in [&self.local_connections, &endpoints, &listed] {
+            for &index in group.choose_multiple(&mut rand::rng(), WATCH_ADDRESSES_PER_GROUP) {
+                let address = &self.connections[index].address;
+                addresses.extend((!addresses.contains(address)).then(|| address.clone()));
+            }
+        }
+        addresses
     }
 
     /// Changes the directory, and creates the connections to new addresses.

@@ -14,3 +14,4 @@ mod runner;
 mod salvage;
 mod snapshots;
 mod transactions;
+mod watch;

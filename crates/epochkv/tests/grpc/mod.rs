@@ -10,6 +10,7 @@ mod reconnection;
 mod roles;
 mod scans;
 mod transactions;
+mod watches;
 
 use epochkv_client::proto::{self, key_value_client::KeyValueClient};
 use epochkv_client::{Error, RefusalReason};

@@ -44,6 +44,8 @@ async fn streamed_requests_need_their_role() {
         let restore = Operation::Restore(Box::new(RestoredRecord::Key { value: None, version: 9 }));
         assert_access(client.get("key").await, role, Role::Read);
         assert_access(client.scan(scan).await, role, Role::Read);
+        let mut watch = client.watch(epochkv_client::WatchTarget::Key("key".into()), None);
+        assert_access(watch.receive_update().await, role, Role::Read);
         assert_access(client.put("key", "1").await, role, Role::Write);
         assert_access(client.add("key", 1).await, role, Role::Write);
         assert_access(client.delete("key").await, role, Role::Write);

@@ -1,6 +1,7 @@
 //! The state of one range.
 
 mod batch_execution;
+mod change_scan;
 mod chunks;
 mod deadline_index;
 mod entry_table;
@@ -30,6 +31,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use crate::records::KeyRecord;
 use crate::request_id::NO_EXPIRY;
 use crate::{QueueEntry, ReadResult, Scan, ScanEntry, ScanPage};
+pub use change_scan::{ChangeSelection, ScanBudget};
 pub use chunks::StoreChunks;
 pub use deadline_index::ExpiringKey;
 use deadline_index::RestoreProgress;

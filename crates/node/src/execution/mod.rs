@@ -46,7 +46,7 @@ fn prepare_group(
     };
     for execution in &*group {
         match &execution.work {
-            Work::Command { instance, is_origin } => {
+            Work::Command { instance, is_origin, .. } => {
                 prefetch_value(&instance.proposal.payload[..]);
                 if *is_origin {
                     requests.prefetch_request(instance.proposal.request_number);

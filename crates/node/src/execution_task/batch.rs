@@ -60,9 +60,11 @@ pub(crate) fn run_batch(
         }));
         for &Execution { range, ref work, release } in group {
             let (request_number, answer) = match work {
-                Work::Command { instance, is_origin } => {
+                Work::Command { instance, is_origin, is_watched } => {
                     let request_number = is_origin.then_some(instance.proposal.request_number);
-                    let mut sink = events.create_sink(Some(range), release, request_number);
+                    let mut sink = events
+                        .create_sink(Some(range), release, request_number)
+                        .with_watched_range(is_watched.then_some(range));
                     let outcome = states.get_state_mut(range).apply(range, instance, &mut sink);
                     if !is_origin {
                         continue;

@@ -206,7 +206,7 @@ mod tests {
     fn create_apply(payload: Bytes) -> Work {
         let proposal = Proposal { key_hash: 0, origin: 0, request_number: 1, payload };
         let instance = Instance { proposal, horizon_s: 0, order: Order::Slot };
-        Work::Command { instance, is_origin: false }
+        Work::Command { instance, is_origin: false, is_watched: false }
     }
 
     fn create_put(value_size: usize) -> Work {

@@ -404,6 +404,7 @@ pub(crate) enum PeerMessage<M = Message> {
     MoveCheck(RangeId, MoveCheck),
     Durations(DurationMessage),
     LogBacklog(LogBacklog),
+    Watch(Box<super::watch::WatchMessage>),
 }
 
 /// Since cluster version 5. Lets a member find when the durations of keys end for the other members. `boot` is the asker's.

@@ -12,6 +12,7 @@ mod snapshot;
 mod transaction;
 mod transition;
 mod versions;
+mod watch;
 
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
@@ -21,3 +22,4 @@ pub(crate) use self::snapshot::*;
 pub(crate) use self::transaction::*;
 pub(crate) use self::transition::Transition;
 pub(crate) use self::versions::VersionedContent;
+pub(crate) use self::watch::*;

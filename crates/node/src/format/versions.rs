@@ -89,6 +89,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::Transactions(_) => ClusterVersion::V5,
             Self::MoveCheck(..) | Self::Durations(_) => ClusterVersion::V5,
             Self::LogBacklog(_) => ClusterVersion::V5,
+            Self::Watch(_) => ClusterVersion::V5,
             Self::RejectFirstUse { .. } | Self::LostNodes(_) | Self::ExemptRecords => {
                 ClusterVersion::V4
             }

@@ -355,6 +355,7 @@ impl Node {
             clock_jumps_since_s: (context.get_wall_clock().get_stamp_time(now_us))
                 .and(context.get_metadata().extension.history_gap.map(|gap| gap.time_s)),
             health: Default::default(),
+            watches: self.watches.get_status(),
             http_port: None,
             in_flight_bytes: totals.log_bytes + self.requests.get_bytes() as u64,
             log_bytes: context.log.get_retained_bytes(),

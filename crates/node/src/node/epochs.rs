@@ -325,10 +325,14 @@ impl Node {
         for &request_number in range.replica.list_closing_reads().iter().chain(copies) {
             answer_read(range, request_number, Release::AfterSync, &mut self.requests, context);
         }
+        let is_watched_split = range.data.volatile.is_watched && closing.successors.len() > 1;
         let is_new = |epoch: &&Epoch| epoch.range == id || self.ranges.find(epoch.range).is_none();
         let opened: Vec<_> =
             closing.successors.iter().filter(is_new).map(|epoch| epoch.range).collect();
         let log = self.ranges.open_successors(id, &closing, trust, context);
+        if is_watched_split {
+            self.watches.handle_split(id, &opened, &mut self.ranges, context);
+        }
         self.adjacent_epochs.insert_closed(log, closing, context.get_time_us());
         context.count_event("epoch_closed");
         opened.into_iter().for_each(|id| self.open_range(id, was_caught_up));

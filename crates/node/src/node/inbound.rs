@@ -285,6 +285,7 @@ impl Node {
                 let confirmations = &mut expiry.timer.confirmations;
                 confirmations.handle_message(sender, message, &transactions.views, ranges, context)
             }
+            PeerMessage::Watch(message) => self.watches.handle_message(*message, &mut self.context),
             PeerMessage::QueryHolding(id) => {
                 if let Some(range) = self.ranges.find(id) {
                     self.context.links.send_message(sender, &range.describe_holding());

@@ -9,6 +9,7 @@
 //! | `epoch_checks` | The configuration log's answers to sealers |
 //! | `admin` | Operators and the runtime |
 //! | `identity` | The runtime's checks of the cluster and the region |
+//! | `watches` | The commands of watches |
 //! | `vote_audit` | The simulator's check of the votes |
 
 mod admin;
@@ -19,6 +20,7 @@ mod inbound;
 mod streams;
 mod tick;
 mod vote_audit;
+mod watches;
 
 use epochkv_consensus::{BootId, LogPosition, RangeId};
 use epochkv_storage::FileSystem;
@@ -40,6 +42,7 @@ use crate::range::{AdjacentEpochs, RangeTable};
 use crate::requests::RequestRouter;
 use crate::transactions::{NodeParts, Transactions};
 use crate::transfer::{CatchUps, Donor};
+use crate::watches::Watches;
 use crate::{
     Batch, Cycle, Intake, NodeConfig, OpenError, Outputs, SnapshotWorker, Storage, SyncedBatch,
     Time,
@@ -59,6 +62,7 @@ pub struct Node {
     executor: Executor,
     transactions: Transactions,
     expiry: Expiry,
+    watches: Watches,
     adjacent_epochs: AdjacentEpochs,
     /// The ranges whose replica had requests and was replaced since the last flush. Those must start again.
     ended_ranges: Vec<RangeId>,
@@ -138,6 +142,7 @@ impl Node {
             executor: Default::default(),
             transactions: Default::default(),
             expiry: Default::default(),
+            watches: Default::default(),
             adjacent_epochs,
             ended_ranges: Vec::new(),
             due_work: Vec::new(),
@@ -242,6 +247,7 @@ impl Node {
             .min(self.failure_detector.get_deadline_us())
             .min(self.next_lane_end_us)
             .min(self.expiry.get_next_deadline_us())
+            .min(self.watches.get_next_deadline_us(&self.requests, &self.context))
             .min(self.transactions.get_next_deadline_us(&self.context))
             .min(self.donor.get_next_deadline_us());
         let has_outputs = self.executor.needs_flush()
@@ -288,6 +294,7 @@ impl Node {
     fn run_polls(&mut self) {
         self.has_new_sync = false;
         self.executor.finish_tasks(&mut self.ranges, &mut self.requests, &mut self.context);
+        self.advance_watches();
         self.release_parts(true);
         self.detect_failures();
         if self.context.get_time_us() >= self.next_tick_us {
@@ -304,6 +311,7 @@ impl Node {
         self.context.events.assert_executed();
         self.advance_transactions();
         self.handle_expiry_responses();
+        self.send_watch_outputs();
         self.donor.send_snapshots(&mut self.ranges, &mut self.context);
         self.ranges.refresh_totals();
         self.update_memory_use();

@@ -27,6 +27,8 @@ const MIN_ABANDONED_LEAD_S: u32 = 3_600;
 const RETENTION_SWITCH_INTERVAL_US: u64 = 1_000_000;
 /// How far unsettled clocks may be from the expiry time when they set the cutoff of a version 2 removal's trace.
 const MAX_TRACE_CLOCK_ERROR_S: u32 = 120;
+/// The shortest time between two horizons that watches request.
+const MIN_REQUESTED_INTERVAL_US: u64 = 1_500_000;
 
 /// The timers of the horizon.
 #[derive(Debug, Default)]
@@ -35,6 +37,7 @@ pub(crate) struct HorizonState {
     /// The highest horizon minus the monotonic time at which this replica held it, in milliseconds.
     offset_ms: Option<i64>,
     next_proposal_us: u64,
+    proposed_at_us: u64,
     next_switch_us: u64,
     next_trace_us: u64,
     has_reported_future: bool,
@@ -157,6 +160,14 @@ impl Range {
         intervals.into_iter().flatten().for_each(|times| context.record_expired_times(times));
     }
 
+    /// Makes a later horizon due soon, also in an idle range. It has an effect only at the coordinator.
+    pub fn request_horizon(&mut self) {
+        let horizon = &mut self.data.volatile.coordination.horizon;
+        horizon.has_new_writes = true;
+        horizon.next_proposal_us =
+            horizon.next_proposal_us.min(horizon.proposed_at_us + MIN_REQUESTED_INTERVAL_US);
+    }
+
     /// Proposes a later horizon when one is due. Returns whether the range will need one, or a switch for its records.
     pub(super) fn advance_horizon(&mut self, context: &mut NodeContext) -> bool {
         let is_full = self.find_fullest_member(context).is_some();
@@ -183,6 +194,7 @@ impl Range {
             return true;
         };
         horizon.next_proposal_us = context.get_time_us() + interval_us;
+        horizon.proposed_at_us = context.get_time_us();
         horizon.has_new_writes = false;
         if horizon_s > state.horizon_s || change.is_some() || must_confirm {
             let payload = encode_horizon(horizon_s, change);

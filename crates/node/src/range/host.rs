@@ -194,7 +194,11 @@ impl Application for RangeHost<'_> {
 
         self.context.events.queue_execution(Execution {
             range: self.data.id,
-            work: Work::Command { instance: instance.clone(), is_origin },
+            work: Work::Command {
+                instance: instance.clone(),
+                is_origin,
+                is_watched: self.data.volatile.is_watched,
+            },
             release,
         });
     }

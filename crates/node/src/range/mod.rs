@@ -93,6 +93,8 @@ pub(crate) struct VolatileState {
     pub digest: Option<StateDigest>,
     pub last_request_us: u64,
     pub write_latency_us: u64,
+    /// Watches get the replica's changes. Whatever changes the state without reporting that must clear it.
+    pub is_watched: bool,
 }
 
 /// Everything in a [`Range`] but the consensus replica, which borrows it as its host.
@@ -155,6 +157,7 @@ impl VolatileState {
             digest: None,
             last_request_us: 0,
             write_latency_us: 0,
+            is_watched: false,
         }
     }
 }

@@ -68,11 +68,13 @@ impl Range {
 
     /// Returns the sink for the commands that this replica executes outside a poll.
     pub fn create_sink<'a>(&self, events: &'a mut StateEvents) -> impl ApplySink + use<'a> {
-        events.create_sink(
-            self.data.queues.has_views.then_some(self.data.id),
-            Release::AfterSync,
-            None,
-        )
+        events
+            .create_sink(
+                self.data.queues.has_views.then_some(self.data.id),
+                Release::AfterSync,
+                None,
+            )
+            .with_watched_range(self.data.volatile.is_watched.then_some(self.data.id))
     }
 
     /// Refuses a read of `key` while that waits for a stalled range. Waiting requests would use up the node's admission.

@@ -98,7 +98,8 @@ impl RequestRouter {
             Caller::Client { .. }
             | Caller::Internal
             | Caller::Lookup { .. }
-            | Caller::Component { .. } => {
+            | Caller::Component { .. }
+            | Caller::Watch { .. } => {
                 pending.first_use_s = pending.first_use_s.max(Some(stamp_floor_s));
                 pending.tried.pop();
                 self.route_request(request_number, pending, ranges, context);

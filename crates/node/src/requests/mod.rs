@@ -54,6 +54,8 @@ pub(crate) enum Caller {
     Lookup { token: u64 },
     /// Another part of this node. It is admitted like a client.
     Component { token: u64 },
+    /// The source of a watch, for the read that confirms its replica.
+    Watch { token: u64 },
 }
 
 impl Caller {
@@ -61,7 +63,9 @@ impl Caller {
         match self {
             Self::Client { client, .. } => Some(Recipient::Client(client)),
             Self::Peer { node, .. } => Some(Recipient::Peer(node)),
-            Self::Internal | Self::Lookup { .. } | Self::Component { .. } => None,
+            Self::Internal | Self::Lookup { .. } | Self::Component { .. } | Self::Watch { .. } => {
+                None
+            }
         }
     }
 }
@@ -121,6 +125,7 @@ pub(crate) struct RequestRouter {
     new_transactions: Vec<u64>,
     lookup_responses: Vec<InternalResponse>,
     component_responses: Vec<InternalResponse>,
+    watch_responses: Vec<InternalResponse>,
 }
 
 impl RequestRouter {

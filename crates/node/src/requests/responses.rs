@@ -94,6 +94,9 @@ impl RequestRouter {
             Caller::Component { token } => {
                 self.component_responses.push(InternalResponse { token, response, release })
             }
+            Caller::Watch { token } => {
+                self.watch_responses.push(InternalResponse { token, response, release })
+            }
             Caller::Internal => {
                 if let Request::Configure(command) = pending.request {
                     self.finished_commands
@@ -103,6 +106,15 @@ impl RequestRouter {
                 }
             }
         }
+    }
+
+    pub fn has_watch_responses(&self) -> bool {
+        !self.watch_responses.is_empty()
+    }
+
+    /// Returns the answers for [`Caller::Watch`].
+    pub fn take_watch_responses(&mut self) -> Vec<InternalResponse> {
+        std::mem::take(&mut self.watch_responses)
     }
 
     /// Returns whether the caller of the request `request_number` may get a large response now.

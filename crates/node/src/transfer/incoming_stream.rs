@@ -372,6 +372,8 @@ fn follow_record(
         range.run(context, |_, host| host.append_record(&record));
         // The donor's records have no `Release`, so they reach no view.
         range.data.queues.has_views = false;
+        // Their changes could pass those of a running task.
+        range.data.volatile.is_watched = false;
         range.replay_record(record, &mut range.create_sink(context.events.get_state_sink()));
     }
     Ok(())

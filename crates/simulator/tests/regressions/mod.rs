@@ -32,3 +32,4 @@ mod transaction_recovery;
 mod transaction_rules;
 mod transfers;
 mod version_rise;
+mod watches;

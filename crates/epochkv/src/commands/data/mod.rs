@@ -6,6 +6,7 @@ mod outcome;
 mod read;
 mod signal_report;
 mod transaction;
+mod watch;
 mod write;
 
 use anyhow::Result;
@@ -26,6 +27,8 @@ pub enum DataCommand {
     Del(write::DeleteArguments),
     /// Print keys with their values, in byte order
     Scan(read::ScanArguments),
+    /// Print the present keys of a prefix, or one key, and then each change
+    Watch(watch::WatchArguments),
     /// Add to a counter, and print its new value
     Add(write::AddArguments),
     /// Subtract from a counter unless it would fall below 0, and print what remains; with several counters, all or none
@@ -53,6 +56,7 @@ pub async fn run_data_command(
     let request = match command {
         DataCommand::Get(arguments) => return read::run_get(arguments, connection).await,
         DataCommand::Scan(arguments) => return read::run_scan(arguments, connection).await,
+        DataCommand::Watch(arguments) => return watch::run_watch(arguments, connection).await,
         DataCommand::Ttl(key) => return read::run_ttl(key, connection).await,
         DataCommand::Txn(arguments) => arguments.into_request(),
         DataCommand::Hold(command) => command.into_request(),

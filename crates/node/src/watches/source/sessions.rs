@@ -1,0 +1,152 @@
+//! A source's sessions: the order of their messages, the wait for the sync, and the limit on unacknowledged items.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use epochkv_consensus::{LogPosition, NodeId};
+
+use crate::context::NodeContext;
+use crate::format::{FeedId, FeedItem, RelayPath, SessionId, WatchContent};
+use crate::watches::transport::{KEEPALIVE_INTERVAL_US, Transport, get_buffer_limit_bytes};
+
+/// The silence after which a gateway's subscriptions end.
+const SESSION_TIMEOUT_US: u64 = 10_000_000;
+
+type Items = Vec<(FeedId, FeedItem)>;
+
+#[derive(Debug)]
+struct Session {
+    id: SessionId,
+    path: RelayPath,
+    received_count: u64,
+    received_at_us: u64,
+    sent_count: u64,
+    sent_at_us: u64,
+    open_items: Items,
+    /// Each batch with the log position on which it rests. An execution can count this node's unsynced vote.
+    held_batches: VecDeque<(LogPosition, Items)>,
+    pushed_bytes: u64,
+    acknowledged_bytes: u64,
+}
+
+/// The sessions by gateway.
+#[derive(Debug, Default)]
+pub(super) struct SourceSessions {
+    sessions: BTreeMap<NodeId, Session>,
+    unacknowledged_bytes: u64,
+}
+
+impl SourceSessions {
+    pub fn is_empty(&self) -> bool {
+        self.sessions.is_empty()
+    }
+
+    pub fn get_unacknowledged_bytes(&self) -> u64 {
+        self.unacknowledged_bytes
+    }
+
+    pub fn has_session(&self, gateway: NodeId, id: SessionId) -> bool {
+        self.sessions.get(&gateway).is_some_and(|session| session.id == id)
+    }
+
+    /// `gateway` must have no session.
+    pub fn open_session(&mut self, gateway: NodeId, id: SessionId, context: &NodeContext) {
+        let session = Session {
+            id,
+            path: context.create_relay_path(gateway),
+            received_count: 0,
+            received_at_us: context.get_time_us(),
+            sent_count: 0,
+            sent_at_us: context.get_time_us(),
+            open_items: Vec::new(),
+            held_batches: VecDeque::new(),
+            pushed_bytes: 0,
+            acknowledged_bytes: 0,
+        };
+        self.sessions.insert(gateway, session);
+    }
+
+    pub fn close_session(&mut self, gateway: NodeId) {
+        if let Some(session) = self.sessions.remove(&gateway) {
+            self.unacknowledged_bytes -= session.pushed_bytes - session.acknowledged_bytes;
+        }
+    }
+
+    /// Notes a message of the session of `gateway`. Returns false if an earlier one is missing.
+    pub fn receive_message(
+        &mut self,
+        gateway: NodeId,
+        sequence: u64,
+        received_bytes: u64,
+        now_us: u64,
+    ) -> bool {
+        let Some(session) = self.sessions.get_mut(&gateway) else { return false };
+        let received_bytes = received_bytes.clamp(session.acknowledged_bytes, session.pushed_bytes);
+        self.unacknowledged_bytes -= received_bytes - session.acknowledged_bytes;
+        (session.acknowledged_bytes, session.received_at_us) = (received_bytes, now_us);
+        session.received_count += 1;
+        session.received_count - 1 == sequence
+    }
+
+    pub fn list_silent_gateways(&self, context: &NodeContext) -> Vec<NodeId> {
+        let timeout_us = context.backoff.scale_duration(SESSION_TIMEOUT_US);
+        let is_silent =
+            |session: &Session| context.get_time_us() > session.received_at_us + timeout_us;
+        self.sessions
+            .iter()
+            .filter_map(|(&node, session)| is_silent(session).then_some(node))
+            .collect()
+    }
+
+    /// Returns whether the items in transit take less than `percent` of their limits. One gateway gets a quarter of all.
+    pub fn has_room(&self, gateway: NodeId, percent: u64, context: &NodeContext) -> bool {
+        let (session, limit_bytes) =
+            (&self.sessions[&gateway], get_buffer_limit_bytes(context) as u64 * percent / 100);
+        self.unacknowledged_bytes < limit_bytes
+            && session.pushed_bytes - session.acknowledged_bytes < limit_bytes / 4
+    }
+
+    pub fn push_item(&mut self, (gateway, feed): (NodeId, FeedId), item: FeedItem) {
+        let session = self.sessions.get_mut(&gateway).expect("a feed ends with its session");
+        session.pushed_bytes += item.get_size() as u64;
+        self.unacknowledged_bytes += item.get_size() as u64;
+        session.open_items.push((feed, item));
+    }
+
+    /// Returns whether [`Self::send_items`] would send or hold an item.
+    pub fn has_due_items(&self, context: &NodeContext) -> bool {
+        let synced_position = context.log.get_synced_position();
+        self.sessions.values().any(|session| {
+            !session.open_items.is_empty()
+                || session.held_batches.front().is_some_and(|batch| batch.0 <= synced_position)
+        })
+    }
+
+    /// Sends the items whose state is synced, and the keepalives.
+    pub fn send_items(&mut self, transport: &mut Transport, context: &mut NodeContext) {
+        let (now_us, synced_position) = (context.get_time_us(), context.log.get_synced_position());
+        for session in self.sessions.values_mut() {
+            if !session.open_items.is_empty() {
+                let position = context.log.get_appended_position();
+                if context.log.get_open_bytes() > 0 {
+                    context.log.request_sync();
+                }
+                session.held_batches.push_back((position, std::mem::take(&mut session.open_items)));
+            }
+            let mut items = Vec::new();
+            while let Some((_, batch)) =
+                session.held_batches.pop_front_if(|(position, _)| *position <= synced_position)
+            {
+                items.extend(batch);
+            }
+            if !items.is_empty() || now_us >= session.sent_at_us + KEEPALIVE_INTERVAL_US {
+                let content = WatchContent::Items {
+                    session: session.id,
+                    sequence: session.sent_count,
+                    items,
+                };
+                (session.sent_count, session.sent_at_us) = (session.sent_count + 1, now_us);
+                transport.send_content(session.path, content, context);
+            }
+        }
+    }
+}

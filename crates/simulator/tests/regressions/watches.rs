@@ -1,0 +1,299 @@
+//! Watches across purges, splits, moves, state transfers and lagging replicas. The simulator checks each event too.
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
+use epochkv_kv::{Command, Condition, Operation, Transaction, TransactionOperation};
+use epochkv_node::Request;
+use epochkv_simulator::WatchAction::{
+    self, Check, Connect, Continue, Create, Disconnect, Pause, PollOnce,
+};
+use epochkv_simulator::{Action, Counters, NodeFault, Scenario};
+
+use super::scripts::*;
+
+const PROTOCOLS: [PinnedProtocol; 3] =
+    [LEADER, PinnedProtocol::Dependency, PinnedProtocol::Timestamp];
+
+fn script_watcher(steps: impl IntoIterator<Item = (u64, WatchAction)>) -> Script {
+    steps
+        .into_iter()
+        .flat_map(|(time_ms, action)| create_script(time_ms, Action::Watch(action)))
+        .collect()
+}
+
+/// Watches `prefix` through `node` from [`START_MS`] on, and then takes `steps`.
+fn start_watcher<const N: usize>(
+    prefix: &'static str,
+    node: u32,
+    steps: [(u64, WatchAction); N],
+) -> Script {
+    script_watcher(
+        [(START_MS, Create(prefix)), (START_MS, Connect(NodeId(node)))].into_iter().chain(steps),
+    )
+}
+
+fn create_put(value_size: usize) -> Operation {
+    let value = vec![b'v'; value_size].into();
+    Operation::Put { value, condition: Condition::Always, returns_previous: false }
+}
+
+fn send_write(time_ms: u64, key: impl Into<String>, operation: Operation) -> Script {
+    let command = Command {
+        key: key.into().into(),
+        request_id: format!("write-{time_ms}").into(),
+        operation,
+    };
+    create_script(time_ms, Action::Send(NodeId(2), Request::Write(command)))
+}
+
+fn send_delete(time_ms: u64, key: impl Into<String>) -> Script {
+    send_write(time_ms, key, Operation::Delete { condition: Condition::Always })
+}
+
+/// Writes `count` keys below `a/`, each once.
+fn send_new_keys(start_ms: u64, interval_ms: u64, count: u64, value_size: usize) -> Script {
+    let send_one = |index| {
+        send_write(start_ms + interval_ms * index, format!("a/{index:03}"), create_put(value_size))
+    };
+    (0..count).flat_map(send_one).collect()
+}
+
+/// Makes the ranges purge their tombstones during 5 s.
+fn force_purges(time_ms: u64) -> Script {
+    let report =
+        |time_ms, is_full| create_script(time_ms, Action::ReportDiskFull(NodeId(5), is_full));
+    [report(time_ms, true), report(time_ms + 5_000, false)].concat()
+}
+
+#[track_caller]
+fn run_script(protocol: PinnedProtocol, script: &[Script]) -> Counters {
+    let mut scenario = create_idle_scenario(protocol, script);
+    scenario.settings.horizon_interval_ms = 1_000;
+    run_passing_scenario(scenario).load_counters
+}
+
+#[test]
+fn deletion_at_the_cursor_arrives_or_the_cursor_has_expired() {
+    for has_purge in [false, true] {
+        let script = [
+            send_write(2_100, "a/1", create_put(1)),
+            send_delete(6_001, "a/1"),
+            if has_purge { force_purges(7_000) } else { Vec::new() },
+            start_watcher(
+                "a/",
+                1,
+                [
+                    (6_000, Check(|keys| keys.find_state("a/1") == Some((1, true)))),
+                    (6_000, Disconnect),
+                    (13_000, Connect(NodeId(3))),
+                    (14_000, Check(|keys| keys.get_key_count() == 0)),
+                ],
+            ),
+        ];
+        assert_eq!(
+            run_script(LEADER, &script).get_count("sim_watch_expired"),
+            u64::from(has_purge)
+        );
+    }
+}
+
+#[test]
+fn idle_prefix_beside_deletions_resumes_after_a_purge() {
+    let write_and_delete = |index: u64| {
+        let (time_ms, key) = (2_500 + 100 * index, format!("b/{index}"));
+        [send_write(time_ms, &key, create_put(1)), send_delete(time_ms + 50, key)].concat()
+    };
+    let script = [
+        (0..40).flat_map(write_and_delete).collect(),
+        force_purges(7_000),
+        send_write(18_500, "a/1", create_put(1)),
+        start_watcher(
+            "a/",
+            1,
+            [
+                (18_000, Disconnect),
+                (19_000, Connect(NodeId(3))),
+                (20_000, Check(|keys| keys.get_key_count() == 1)),
+            ],
+        ),
+    ];
+    let counters = run_script(LEADER, &script);
+    assert_ne!(counters.get_count("sim_cause_purge"), 0);
+    assert_eq!(counters.get_count("sim_watch_expired"), 0);
+}
+
+#[test]
+fn watch_on_an_isolated_node_fails_and_has_every_key_after_the_state_transfer() {
+    for protocol in PROTOCOLS {
+        let script = [
+            send_new_keys(2_500, 200, 60, 1),
+            inject_fault(3_000, &[1], NodeFault::Isolation, 10_000),
+            start_watcher("a/", 1, [(18_000, Check(|keys| keys.get_key_count() == 60))]),
+        ];
+        let counters = run_script(protocol, &script);
+        assert_ne!(counters.get_count("image_installed"), 0);
+        assert_ne!(counters.get_count("watch_unavailable"), 0);
+    }
+}
+
+#[test]
+fn no_cursor_passes_a_queued_change() {
+    // The queue spans several updates and horizons.
+    for poll_count in 1..5 {
+        let script = [
+            send_new_keys(3_100, 200, 40, 60_000),
+            start_watcher(
+                "a/",
+                1,
+                [
+                    (3_000, Pause),
+                    (14_900, Check(|keys| keys.get_key_count() < 40)),
+                    (15_000, Connect(NodeId(3))),
+                    (16_000, Check(|keys| keys.get_key_count() == 40)),
+                ],
+            ),
+            script_watcher((0..poll_count).map(|index| (14_000 + 100 * index, PollOnce))),
+        ];
+        run_script(LEADER, &script);
+    }
+}
+
+#[test]
+fn resumed_watch_on_a_lagging_node_sends_nothing_older() {
+    for protocol in PROTOCOLS {
+        let delay_link =
+            |node| create_script(3_000, Action::DelayLink(NodeId(node), NodeId(4), 300_000));
+        let script = [
+            [1, 2, 3, 5].into_iter().flat_map(delay_link).collect(),
+            (0..100)
+                .flat_map(|index| send_write(3_000 + 20 * index, "a/1", create_put(1)))
+                .collect(),
+            start_watcher(
+                "a/",
+                2,
+                [
+                    (4_500, Connect(NodeId(4))),
+                    (8_000, Check(|keys| keys.find_state("a/1") == Some((100, true)))),
+                ],
+            ),
+        ];
+        assert_eq!(run_script(protocol, &script).get_count("sim_watch_caught_up"), 2);
+    }
+}
+
+#[test]
+fn switches_and_splits_skip_and_repeat_nothing() {
+    for protocol in PROTOCOLS {
+        let send_one = |index: u64| {
+            send_write(3_000 + 10 * index, ["a/1", "a/3"][index as usize % 2], create_put(1))
+        };
+        let script = [
+            (0..400).flat_map(send_one).collect(),
+            send_command(3_500, 1, ConfigCommand::Verify),
+            send_command(5_000, 1, create_split("a/2")),
+            start_watcher(
+                "a/",
+                3,
+                [(8_000, Check(|keys| keys.find_state("a/3") == Some((200, true))))],
+            ),
+        ];
+        let counters = run_script(protocol, &script);
+        assert_eq!(
+            (counters.get_count("sim_cause_split"), counters.get_count("sim_watch_event")),
+            (2, 400)
+        );
+    }
+}
+
+#[test]
+fn first_write_after_the_cursor_arrives_across_a_split() {
+    let script = [
+        send_write(6_000, "a/3", create_put(1)),
+        send_command(6_001, 1, create_split("a/2")),
+        send_write(9_000, "a/4", create_put(1)),
+        start_watcher(
+            "a/",
+            1,
+            [
+                (6_000, Disconnect),
+                (14_000, Connect(NodeId(3))),
+                (15_000, Check(|keys| keys.get_key_count() == 2)),
+            ],
+        ),
+    ];
+    assert_eq!(run_script(LEADER, &script).get_count("sim_cause_split"), 2);
+}
+
+#[test]
+fn watch_follows_a_move_and_the_loss_of_its_sources_region() {
+    let script = [
+        create_script(START_MS, Action::AddNode),
+        drain_node(4_000, 5),
+        inject_fault(12_000, &[6], NodeFault::Kill, 8_000),
+        send_new_keys(2_500, 100, 130, 1),
+        start_watcher("a/", 5, [(17_000, Check(|keys| keys.get_key_count() == 130))]),
+    ];
+    let scenario = Scenario {
+        machine_regions: vec![0, 1, 2, 3, 4, 4],
+        ..create_idle_scenario(LEADER, &script)
+    };
+    let counters = run_passing_scenario(scenario).load_counters;
+    for (name, expected) in
+        [("watch_opened", 1), ("watch_session_failed", 1), ("watch_unavailable", 0)]
+    {
+        assert_eq!(counters.get_count(name), expected, "{name}");
+    }
+}
+
+#[test]
+fn progress_does_not_pass_a_transaction_that_has_not_drained() {
+    let create_operation = |key: &'static str| TransactionOperation {
+        key: key.into(),
+        operation: create_put(1),
+        is_required: true,
+    };
+    let operations = ["a/1", "a/3"].map(create_operation).into();
+    let transaction =
+        Transaction { request_id: "booking".into(), operations, returns_values: false };
+    let script = [
+        send_command(START_MS, 1, create_split("a/2")),
+        (1..=5)
+            .flat_map(|node| create_script(3_900, Action::PauseDraining(NodeId(node))))
+            .collect(),
+        create_script(4_000, Action::SendOnce(NodeId(2), Request::Transaction(transaction))),
+        start_watcher(
+            "a/",
+            1,
+            [
+                (11_000, Check(|keys| keys.get_key_count() == 0)),
+                (11_000, Disconnect),
+                (20_000, Connect(NodeId(3))),
+                (21_000, Check(|keys| keys.get_key_count() == 2)),
+            ],
+        ),
+    ];
+    run_script(LEADER, &script);
+}
+
+#[test]
+fn paused_watcher_falls_behind_and_then_gets_every_key() {
+    let script = [
+        send_new_keys(3_100, 50, 100, 10_000),
+        create_script(
+            9_000,
+            Action::CheckStatus(NodeId(1), |status| status.watches.buffered_bytes == 0),
+        ),
+        start_watcher(
+            "a/",
+            1,
+            [
+                (3_000, Pause),
+                (10_000, Continue),
+                (12_000, Check(|keys| keys.get_key_count() == 100)),
+            ],
+        ),
+    ];
+    let mut scenario = create_idle_scenario(LEADER, &script);
+    scenario.settings.max_watch_buffer_bytes = 200_000;
+    assert_eq!(run_passing_scenario(scenario).load_counters.get_count("watch_fell_behind"), 1);
+}
