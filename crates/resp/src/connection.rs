@@ -31,7 +31,6 @@ use super::output::Output;
 use super::pipeline::Pipeline;
 use super::refused_commands::{RefusedCommands, may_write};
 use super::reply::Reply;
-use super::scripts::ScriptClient;
 use super::session::{Action, Session};
 
 /// The size of a connection's commands and unsent replies at which it stops reading.
@@ -109,7 +108,7 @@ pub async fn serve_connection(
     // Deadlines mostly rise, so the timer is not reset for each command. It fires early instead.
     let mut timer = std::pin::pin!(sleep(Duration::ZERO));
     let mut timer_deadline = None;
-    let (mut script_client, mut script_outcomes) = (None, FuturesUnordered::new());
+    let mut script_outcomes = FuturesUnordered::new();
     loop {
         let now = get_time();
         connection.process_commands(now);
@@ -132,8 +131,7 @@ pub async fn serve_connection(
         let needs_input = !(connection.is_closing || connection.is_input_blocked);
         let needs_admission = submitter.submit_requests(now, || connection.take_requests(now));
         for (tag, job) in connection.pipeline.take_jobs() {
-            let client = script_client.get_or_insert_with(|| ScriptClient::new(memory.clone()));
-            let outcome = listener_state.script_scheduler.submit_job(job, client.clone());
+            let outcome = listener_state.script_scheduler.submit_job(job, memory.clone());
             script_outcomes.push(outcome.map(move |outcome| (tag, outcome)));
         }
         // While requests wait for admission, background resolutions stay due.

@@ -16,7 +16,7 @@ use crate::ListenerState;
 use crate::key_queue::RequestOptions;
 use crate::pipeline::Pipeline;
 use crate::reply::Version;
-use crate::scripts::{Outcome, ScriptClient, derive_next_id};
+use crate::scripts::{Outcome, derive_next_id};
 use crate::session::{Action, Session};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -51,7 +51,7 @@ impl<'a> TestClient<'a> {
         let requests = self.pipeline.take_requests(options, Instant::now());
         for (tag, job) in self.pipeline.take_jobs() {
             let memory = self.state.context.node.get_memory_budget().create_account();
-            let outcome = self.state.script_scheduler.submit_job(job, ScriptClient::new(memory));
+            let outcome = self.state.script_scheduler.submit_job(job, memory);
             self.outcomes.push(outcome.map(move |outcome| (tag, outcome)).boxed_local());
         }
         requests
@@ -194,4 +194,22 @@ async fn conflict_under_once_continues_with_the_derived_id() {
         request_id = derive_next_id(&request_id);
     }
     assert_eq!(client.wait_for_replies().await, ":6 ");
+}
+
+/// The paused clock makes the commit's time independent of the machine's load.
+#[tokio::test(start_paused = true)]
+async fn node_that_has_won_a_contended_key_waits_until_the_others_have_committed() {
+    let state = create_state();
+    let mut client = TestClient::new(&state);
+    client.send_commands(&[INCREMENT]);
+    wait_for_request(&state).await.answer_read("1", 1);
+    assert_eq!(wait_for_request(&state).await.answer_commit("2", 2), None);
+    wait_for_request(&state).await.answer_read("2", 2);
+    let commit = wait_for_request(&state).await;
+    let mut next_client = TestClient::new(&state);
+    next_client.send_commands(&[INCREMENT]);
+    assert_eq!(commit.answer_commit("2", 2), Some("3".into()));
+    wait_for_request(&state).await.answer_read("4", 4);
+    wait_for_request(&state).await.answer_read("4", 4);
+    assert_eq!(wait_for_request(&state).await.answer_commit("4", 4), Some("5".into()));
 }

@@ -6,12 +6,12 @@
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use tokio::sync::oneshot;
 
-use super::job::{Job, ScriptClient};
+use super::job::Job;
 use super::keyspace::Keyspace;
 use super::sandbox::{Budget, Sandbox};
+use super::thread_pool::ThreadPool;
 use super::values::ScriptReply;
 
 const SHORT_BUDGET: Budget =
@@ -23,8 +23,8 @@ const MAX_ROUND_TIME: Duration = Duration::from_millis(10);
 /// The memory of the replies above which a round starts no further script.
 const MAX_ROUND_REPLY_SIZE: usize = 1 << 20;
 
-static SHORT_POOL: LazyLock<ThreadPool> = LazyLock::new(|| create_pool("script", 2));
-static LONG_POOL: LazyLock<ThreadPool> = LazyLock::new(|| create_pool("long-script", 1));
+static SHORT_POOL: LazyLock<Arc<ThreadPool>> = LazyLock::new(|| ThreadPool::start("script", 2));
+static LONG_POOL: LazyLock<Arc<ThreadPool>> = LazyLock::new(|| ThreadPool::start("long-script", 1));
 
 /// Which budget and threads a round has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,28 +43,16 @@ pub struct Execution {
     pub reply_size: usize,
 }
 
-fn create_pool(name: &'static str, thread_count: usize) -> ThreadPool {
-    (ThreadPoolBuilder::new().num_threads(thread_count).stack_size(8 << 20))
-        .thread_name(move |_| name.to_owned())
-        .panic_handler(|_| tracing::error!("a script has caused a panic, and has had no effect"))
-        .build()
-        .expect("the script threads start")
-}
-
-/// Runs `jobs` in their order on `keyspace`, in a turn of `client`. Returns `None` if all are withdrawn, or after a panic.
+/// Runs `jobs` in their order on `keyspace`, in a turn of the connection `client_id`. Returns `None` if all are withdrawn, or after a panic.
 pub async fn execute_jobs(
     jobs: Vec<Arc<Job>>,
     keyspace: Keyspace,
     lane: Lane,
-    client: &ScriptClient,
+    client_id: u32,
 ) -> Option<Execution> {
-    let (pool, turn) = match lane {
-        Lane::Short => (&SHORT_POOL, &client.short_turn),
-        Lane::Long => (&LONG_POOL, &client.long_turn),
-    };
-    let _turn = turn.lock().await;
+    let pool = if lane == Lane::Short { &SHORT_POOL } else { &LONG_POOL };
     let (sender, receiver) = oneshot::channel();
-    pool.spawn(move || {
+    pool.push_work(client_id, move || {
         if !jobs.iter().all(|job| job.is_withdrawn()) {
             _ = sender.send(run_jobs(&jobs, keyspace, lane));
         }

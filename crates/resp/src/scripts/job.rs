@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use epochkv_node::Refusal;
-use epochkv_runtime::ClientMemory;
 use parking_lot::Mutex;
 
 use super::command::ScriptCall;
@@ -34,22 +33,6 @@ pub enum Outcome {
     Refused(Refusal),
     /// [`Job::withdraw`] tells whether it may take effect.
     Unfinished,
-}
-
-/// What the jobs of one connection share.
-#[derive(Debug)]
-pub struct ScriptClient {
-    pub memory: ClientMemory,
-    /// Held while a round that this client leads waits for a thread or has one, so that clients take turns.
-    pub short_turn: tokio::sync::Mutex<()>,
-    /// The same for the thread of the long runs.
-    pub long_turn: tokio::sync::Mutex<()>,
-}
-
-impl ScriptClient {
-    pub fn new(memory: ClientMemory) -> Arc<Self> {
-        Arc::new(Self { memory, short_turn: ().into(), long_turn: ().into() })
-    }
 }
 
 impl Job {

@@ -88,6 +88,14 @@ impl Keyspace {
         self.entries.iter().any(Entry::is_changed)
     }
 
+    /// Returns the version that each key has after the commit.
+    pub fn list_versions(&self) -> Vec<u64> {
+        self.entries
+            .iter()
+            .map(|entry| entry.read_version + u64::from(entry.is_changed()))
+            .collect()
+    }
+
     /// Returns the size of the values.
     pub fn get_size(&self) -> usize {
         self.entries.iter().filter_map(|entry| entry.state.value.as_ref()).map(Bytes::len).sum()

@@ -8,7 +8,7 @@
 //! | [`command`], [`cache`] | Parse the commands, and keep the sources |
 //! | [`scheduler`] | Lets the scripts on the same keys share a round: a read, their runs and a commit |
 //! | [`commit`], [`receipt`] | Build the transactions, also under `ONCE` |
-//! | [`executor`] | Runs a round's scripts on threads of their own |
+//! | [`executor`], [`thread_pool`] | Run a round's scripts on threads of their own |
 //! | [`sandbox`], [`lua_patterns`], [`values`] | The interpreter and its limits |
 //! | [`keyspace`] | Executes `redis.call` on the copy |
 
@@ -22,10 +22,11 @@ mod lua_patterns;
 mod receipt;
 mod sandbox;
 mod scheduler;
+mod thread_pool;
 mod values;
 
 pub use cache::ScriptCache;
 pub use command::{ScriptCall, ScriptCommand, is_flush};
-pub use job::{Job, Outcome, ScriptClient};
+pub use job::{Job, Outcome};
 pub use receipt::{derive_next_id, is_conflict_record};
 pub use scheduler::Scheduler;

@@ -6,25 +6,27 @@
 //! - The round changes a key. Its commit starts after the job has arrived, and checks the version of every key.
 //! - It changes none, and the request that read the keys started after the job had arrived. Later jobs wait for the next read.
 //!
-//! After a conflict, the next round starts from the state that the aborted commit has returned. After a success it reads
-//! again, which leaves a round trip for the other nodes. So nodes that contend for a key take turns.
+//! After a conflict, the next round starts from the state that the aborted commit has returned. After a success on contended
+//! keys, the node waits until the other nodes have committed too; see [`Runner::yield_keys`].
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochkv_kv::{TransactionResult, TransactionStatus, WriteStatus};
 use epochkv_node::{Refusal, Request, Response};
-use epochkv_runtime::{Awaited, NodeHandle};
+use epochkv_runtime::{Awaited, ClientMemory, NodeHandle};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 
 use super::command::ScriptCall;
 use super::commit::{CommitLayout, convert_read_response, create_read_request};
 use super::executor::{Execution, Lane, execute_jobs};
-use super::job::{Job, Outcome, ScriptClient};
+use super::job::{Job, Outcome};
 use super::keyspace::Keyspace;
 use super::receipt::{Receipt, derive_next_id, find_stored_reply};
 use super::values::ScriptReply;
@@ -32,10 +34,20 @@ use crate::reply::Reply;
 use crate::task::generate_request_id;
 use crate::writes::find_status_error;
 
+/// The count of commits without a sign of another node, after which the keys no longer count as contended.
+const CONTENDED_COMMIT_COUNT: u32 = 3;
+/// The other nodes have had their turns once the keys are unchanged for this multiple of the node's own commit time. The
+/// values 2 to 4 are compared in journal/redis-scripts.md.
+const QUIET_TIME_FACTOR: u32 = 4;
+/// The most reads with which a node waits for that. The nodes' turns can overlap, so that the keys never stay unchanged.
+const MAX_YIELD_READ_COUNT: u32 = 3;
+/// The longest time that a node leaves to the others after a commit. It is about a third of the timeout of a write.
+const MAX_YIELD_TIME: Duration = Duration::from_secs(1);
+
 /// A job that has no outcome yet. Dropping it gives [`Outcome::Unfinished`].
 struct Member {
     job: Arc<Job>,
-    client: Arc<ScriptClient>,
+    memory: ClientMemory,
     sender: oneshot::Sender<Outcome>,
     /// Whether the job arrived before the request that has read the runner's `keyspace`.
     precedes_read: bool,
@@ -57,7 +69,8 @@ struct Runner {
     members: VecDeque<Member>,
     /// The state for the next round, if no read is needed.
     keyspace: Option<Keyspace>,
-    has_seen_conflict: bool,
+    /// The count of further commits for which the keys count as contended by another node.
+    yield_count: u32,
 }
 
 /// The jobs that a commit applies, each with its replies.
@@ -87,10 +100,10 @@ impl Scheduler {
     pub fn submit_job(
         self: &Arc<Self>,
         job: Arc<Job>,
-        client: Arc<ScriptClient>,
+        memory: ClientMemory,
     ) -> impl Future<Output = Outcome> + use<> {
         let ((sender, receiver), keys) = (oneshot::channel(), job.calls[0].keys.clone());
-        let member = Member { job, client, sender, precedes_read: false, derived_id: None };
+        let member = Member { job, memory, sender, precedes_read: false, derived_id: None };
         match self.arrivals.lock().entry(keys) {
             Entry::Occupied(mut entry) => entry.get_mut().push(member),
             Entry::Vacant(entry) => {
@@ -108,7 +121,7 @@ impl Scheduler {
             lane,
             members: [member].into(),
             keyspace: None,
-            has_seen_conflict: false,
+            yield_count: 0,
         };
         tokio::spawn(runner.run_rounds());
     }
@@ -121,6 +134,15 @@ impl Runner {
                 Some(keyspace) => self.run_round(keyspace).await,
                 None => self.read_keys().await,
             }
+        }
+    }
+
+    /// Adds the new jobs to `members`.
+    fn append_arrivals(&mut self) {
+        if self.lane == Lane::Short {
+            let mut arrivals = self.scheduler.arrivals.lock();
+            self.members
+                .extend(arrivals.get_mut(&self.keys).expect("a runner has its entry").drain(..));
         }
     }
 
@@ -139,10 +161,10 @@ impl Runner {
     }
 
     /// Executes `request`, which may return a state for all present `members`.
-    async fn execute_request(&mut self, request: Request, client: &ScriptClient) -> Response {
+    async fn execute_request(&mut self, request: Request, memory: &ClientMemory) -> Response {
         self.members.iter_mut().for_each(|member| member.precedes_read = true);
-        let charge = client.memory.create_charge(request.get_size(), Awaited::Node);
-        self.scheduler.node.execute_for(&client.memory, request, charge).await
+        let charge = memory.create_charge(request.get_size(), Awaited::Node);
+        self.scheduler.node.execute_for(memory, request, charge).await
     }
 
     async fn read_keys(&mut self) {
@@ -150,8 +172,8 @@ impl Runner {
             self.keyspace = Some(Keyspace::default());
             return;
         };
-        let client = self.members[0].client.clone();
-        let response = self.execute_request(request, &client).await;
+        let memory = self.members[0].memory.clone();
+        let response = self.execute_request(request, &memory).await;
         match convert_read_response(&self.keys, response) {
             Ok(keyspace) => self.keyspace = Some(keyspace),
             Err(refusal) => (self.members.drain(..))
@@ -161,7 +183,7 @@ impl Runner {
 
     /// Runs the leading jobs on `keyspace`, and commits their changes.
     async fn run_round(&mut self, mut keyspace: Keyspace) {
-        let (client, first_job) = (self.members[0].client.clone(), self.members[0].job.clone());
+        let (memory, first_job) = (self.members[0].memory.clone(), self.members[0].job.clone());
         let is_under_once = first_job.calls[0].request_id.is_some();
         // The other jobs pass those under `ONCE`. They are of other connections, so they have no order.
         let (mut members, others): (VecDeque<_>, _) = self.members.drain(..).partition(|member| {
@@ -170,10 +192,10 @@ impl Runner {
         });
         self.members = others;
         let jobs = members.iter().map(|member| member.job.clone()).collect();
-        let mut charge = client.memory.create_charge(keyspace.get_size(), Awaited::Node);
+        let mut charge = memory.create_charge(keyspace.get_size(), Awaited::Node);
         keyspace.unix_ms = self.scheduler.node.get_request_id_time_ms();
         let Some(Execution { keyspace: changed_keyspace, replies, reply_size }) =
-            execute_jobs(jobs, keyspace.clone(), self.lane, &client).await
+            execute_jobs(jobs, keyspace.clone(), self.lane, memory.get_id()).await
         else {
             return;
         };
@@ -199,6 +221,29 @@ impl Runner {
         }
     }
 
+    /// If other nodes contend for the keys, waits after the commit of `keyspace`, which has started at `start_time`, until
+    /// they have had their turns. A node with a longer round trip could otherwise lose every conflict.
+    async fn yield_keys(&mut self, keyspace: &Keyspace, start_time: Instant) {
+        let quiet_time = start_time.elapsed() * QUIET_TIME_FACTOR;
+        let end_time = start_time + MAX_YIELD_TIME.min(quiet_time * MAX_YIELD_READ_COUNT);
+        let (mut versions, mut read_time) = (keyspace.list_versions(), start_time);
+        self.yield_count = self.yield_count.saturating_sub(1);
+        while self.yield_count > 0 && read_time + quiet_time <= end_time {
+            sleep_until(read_time + quiet_time).await;
+            read_time = Instant::now();
+            self.append_arrivals();
+            if self.members.is_empty() {
+                return;
+            }
+            self.read_keys().await;
+            match self.keyspace.as_ref().map(Keyspace::list_versions) {
+                Some(new_versions) if new_versions != versions => versions = new_versions,
+                _ => return,
+            }
+            self.yield_count = CONTENDED_COMMIT_COUNT;
+        }
+    }
+
     /// Puts `members`, whose commit has had no effect, back at the front.
     fn requeue_members(&mut self, members: impl DoubleEndedIterator<Item = Member>) {
         for member in members.rev() {
@@ -214,9 +259,10 @@ impl Runner {
             return self.requeue_members(members.into_iter());
         }
         members.iter_mut().for_each(|member| member.precedes_read = true);
-        let layout = CommitLayout::new(self.keys.len(), false, self.has_seen_conflict);
+        let layout = CommitLayout::new(self.keys.len(), false, self.yield_count > 0);
         let request = Request::Transaction(layout.create_commit(keyspace, request_id, None));
-        match self.execute_request(request, &members[0].client).await {
+        let start_time = Instant::now();
+        match self.execute_request(request, &members[0].memory).await {
             Response::Transaction(TransactionResult {
                 status: TransactionStatus::Applied, ..
             }) => {
@@ -224,13 +270,14 @@ impl Runner {
                     .into_iter()
                     .zip(replies)
                     .for_each(|(member, replies)| member.send_replies(replies));
+                self.yield_keys(keyspace, start_time).await;
             }
             // The connection of a withdrawn job can cancel the commit.
             Response::Transaction(TransactionResult {
                 status: TransactionStatus::Aborted | TransactionStatus::Cancelled,
                 operations,
             }) => {
-                self.has_seen_conflict = true;
+                self.yield_count = CONTENDED_COMMIT_COUNT;
                 self.keyspace = layout.find_keyspace(&self.keys, &operations);
                 self.requeue_members(members.into_iter());
             }
@@ -262,7 +309,7 @@ impl Runner {
         }
         let layout = CommitLayout::new(self.keys.len(), true, member.derived_id.is_some());
         let commit = layout.create_commit(&keyspace, request_id.clone(), Some(&receipt));
-        let result = match self.execute_request(Request::Transaction(commit), &member.client).await
+        let result = match self.execute_request(Request::Transaction(commit), &member.memory).await
         {
             Response::Transaction(result) => result,
             Response::Refused(refusal) => return refuse_commit(member, refusal),
