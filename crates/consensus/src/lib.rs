@@ -32,6 +32,6 @@ pub use host::*;
 pub use instance::*;
 pub use log::*;
 pub use message::*;
-pub use payload::copy_payload;
+pub use payload::{copy_payload, join_payload};
 pub use replica::*;
 pub use voter::{ProposalRefusal, get_quorum_value, may_use_streams};

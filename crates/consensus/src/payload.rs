@@ -20,15 +20,23 @@ thread_local! {
 
 /// Copies `payload`. A small one shares an allocation with those before and after it.
 pub fn copy_payload(payload: &[u8]) -> Bytes {
-    if payload.len() > MAX_SHARING_SIZE {
-        return Bytes::copy_from_slice(payload);
+    join_payload(payload, &[])
+}
+
+/// Like [`copy_payload`], for the concatenation of `head` and `tail`.
+#[inline]
+pub fn join_payload(head: &[u8], tail: &[u8]) -> Bytes {
+    let size = head.len() + tail.len();
+    if size > MAX_SHARING_SIZE {
+        return [head, tail].concat().into();
     }
     CHUNK.with_borrow_mut(|chunk| {
-        if chunk.capacity() < payload.len() {
+        if chunk.capacity() < size {
             *chunk = BytesMut::with_capacity(CHUNK_SIZE);
             epochkv_types::prefetch::prefetch_bytes(chunk.as_ptr(), 0..CHUNK_SIZE);
         }
-        chunk.extend_from_slice(payload);
+        chunk.extend_from_slice(head);
+        chunk.extend_from_slice(tail);
         chunk.split().freeze()
     })
 }

@@ -269,7 +269,7 @@ pub(crate) struct StreamId {
 }
 
 /// The position of a proposal among the streams of its sender.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamPosition {
     pub number: u32,
     pub offset: u64,

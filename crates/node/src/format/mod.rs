@@ -3,6 +3,7 @@
 //! The encoding is not self-describing, so a released struct or variant never changes. `versions` names the cluster
 //! version from which each variant may be produced.
 
+mod compact;
 mod frame;
 mod record;
 #[cfg(test)]
@@ -14,6 +15,7 @@ mod transition;
 mod versions;
 mod watch;
 
+pub(crate) use self::compact::{CompactDecoder, CompactEncoder, HEAD_SIZE};
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
 pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};

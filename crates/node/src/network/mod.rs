@@ -296,7 +296,7 @@ impl Links {
         encode_into(message, self.get_body(node, Channel::Control, None));
     }
 
-    /// Encodes `message` once, and sends it to each of `nodes` after `sync`. Each has the time by which it needs a frame.
+    /// Sends `message` to each of `nodes` after `sync`. Each has the time by which it needs a frame.
     pub fn multicast_message(
         &mut self,
         nodes: impl Iterator<Item = (NodeId, u64)>,
@@ -306,8 +306,21 @@ impl Links {
         message.assert_supported(self.cluster_version);
         let mut encoded = std::mem::take(&mut self.scratch);
         encoded.clear();
-        encode_into(message, &mut encoded);
+        let may_compact = sync.is_none() && self.cluster_version >= ClusterVersion::V5;
         for (node, due_us) in nodes {
+            let target_bytes = self.body_target_bytes;
+            if may_compact
+                && self.get_channel(node, Channel::Control).push_compact(
+                    message,
+                    target_bytes,
+                    due_us,
+                )
+            {
+                continue;
+            }
+            if encoded.is_empty() {
+                encode_into(message, &mut encoded);
+            }
             self.get_body_by(node, Channel::Control, sync, due_us).extend_from_slice(&encoded);
         }
         self.scratch = encoded;
@@ -333,13 +346,18 @@ impl Links {
     ) -> &mut Vec<u8> {
         let sync = sync.filter(|_| self.is_pipelined);
         let target_bytes = self.body_target_bytes;
-        let peer = self.get_peer_mut(node);
-        peer.send_previous_positions();
-        let link = &mut peer.channels[channel as usize];
+        let link = self.get_channel(node, channel);
         match sync {
             Some(sync) => link.held.get_open_body(sync, target_bytes),
             None => link.get_open_body(target_bytes, due_us),
         }
+    }
+
+    /// Returns the channel to append messages to.
+    fn get_channel(&mut self, node: NodeId, channel: Channel) -> &mut ReliableChannel {
+        let peer = self.get_peer_mut(node);
+        peer.send_previous_positions();
+        &mut peer.channels[channel as usize]
     }
 
     pub fn is_pipelined(&self) -> bool {

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use epochkv_consensus::Message;
 
 use super::held_messages::HeldMessages;
 use crate::encoding::encode_value;
-use crate::format::{ChannelPosition, PeerMessage};
+use crate::format::{ChannelPosition, CompactEncoder, PeerMessage};
 
 /// A body is closed once it reaches this size, so that a backlog travels in several frames.
 pub(super) const BODY_TARGET_BYTES: usize = 512 << 10;
@@ -20,6 +21,7 @@ pub(super) struct ReliableChannel {
     /// The messages that join the sequence after a sync. A reset drops them with the rest, so that none follows a gap.
     pub held: HeldMessages,
     open_body: Vec<u8>,
+    encoder: CompactEncoder,
     /// The time until which the unsent messages can wait for a frame that leaves anyway.
     due_us: u64,
     /// The unacknowledged bodies, from `first_sequence` on. The first `sent_count` are in flight.
@@ -52,6 +54,17 @@ impl ReliableChannel {
             self.close_body();
         }
         &mut self.open_body
+    }
+
+    /// Appends `message` to the body of [`Self::get_open_body`] if it has a compact form, and returns whether it has.
+    pub fn push_compact(
+        &mut self,
+        message: &PeerMessage<&Message>,
+        target_bytes: usize,
+        due_us: u64,
+    ) -> bool {
+        self.get_open_body(target_bytes, due_us);
+        self.encoder.encode_message(message, &mut self.open_body)
     }
 
     /// Appends the messages that waited for the sync that has ended.

@@ -6,7 +6,10 @@ use super::streams::ReceivedProposal;
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
 use crate::expiry::assign_deadlines;
-use crate::format::{FrameHeader, FrameKind, LinkHeader, PeerMessage, RelayPath, StreamItem};
+use crate::format::{
+    CompactDecoder, FrameHeader, FrameKind, HEAD_SIZE, LinkHeader, PeerMessage, RelayPath,
+    StreamItem,
+};
 use crate::job::JobOutcome;
 use crate::network::Peer;
 use crate::proposal_streams::StreamEntry;
@@ -174,7 +177,15 @@ impl Node {
         if !arrival.is_in_order {
             return Ok(());
         }
-        let result = self.handle_body((sender, header.source.boot), Some(header.channel), body);
+        // The rest of the body needs the decoder even if one of its messages resets the link.
+        let mut decoder = self.decoders.remove(&sender).unwrap_or_default();
+        let result = self.handle_body(
+            (sender, header.source.boot),
+            Some(header.channel),
+            &mut decoder,
+            body,
+        );
+        self.decoders.insert(sender, decoder);
         self.context.links.finish_frame(sender, header);
         if result.is_err() {
             self.context.links.reset_peer(sender);
@@ -188,12 +199,14 @@ impl Node {
         &mut self,
         (sender, boot): (NodeId, BootId),
         channel: Option<Channel>,
+        decoder: &mut CompactDecoder,
         mut body: &[u8],
     ) -> postcard::Result<()> {
         let mut proposals = Vec::new();
         while !body.is_empty() {
-            let size = body.len();
-            let message = decode_next(&mut body)?;
+            // A compact message takes up to `HEAD_SIZE` more bytes in memory than in the body.
+            let size = body.len() + HEAD_SIZE;
+            let message = decoder.decode_message(&mut body)?;
             if !matches!(message, PeerMessage::StreamProposal { .. }) {
                 self.handle_proposals((sender, boot), &mut proposals);
             }
@@ -226,7 +239,7 @@ impl Node {
                     let channel = channel.ok_or(postcard::Error::DeserializeBadEncoding)?;
                     let links = &mut self.context.links;
                     if let Some(whole) = links.add_fragment(sender, channel, &bytes, is_last) {
-                        self.handle_body((sender, boot), None, &whole)?;
+                        self.handle_body((sender, boot), None, decoder, &whole)?;
                     }
                 }
                 PeerMessage::Transactions(batch) => {
@@ -243,6 +256,7 @@ impl Node {
     /// Handles the loss of messages from and to `node`.
     pub(super) fn handle_link_reset(&mut self, node: NodeId) {
         self.context.count_event("link_reset");
+        self.decoders.remove(&node);
         self.ranges.record_link_reset(node);
         self.adjacent_epochs.remove_sender(node);
         self.donor.record_link_reset(node);

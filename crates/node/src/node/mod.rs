@@ -22,7 +22,7 @@ mod tick;
 mod vote_audit;
 mod watches;
 
-use epochkv_consensus::{BootId, LogPosition, RangeId};
+use epochkv_consensus::{BootId, LogPosition, NodeId, RangeId};
 use epochkv_storage::FileSystem;
 
 use self::epoch_checks::EpochQueries;
@@ -68,6 +68,8 @@ pub struct Node {
     ended_ranges: Vec<RangeId>,
     /// A buffer that is empty between flushes.
     due_work: Vec<DueWork>,
+    /// For the compact messages of each peer.
+    decoders: rustc_hash::FxHashMap<NodeId, crate::format::CompactDecoder>,
     background_budget: BackgroundBudget,
     catch_ups: CatchUps,
     cluster_choice: ClusterChoice,
@@ -153,6 +155,7 @@ impl Node {
             checkpointer,
             set_aside_files,
             digest_jobs: Default::default(),
+            decoders: Default::default(),
             configuration,
             epoch_queries: Default::default(),
             recovered_position,
