@@ -168,6 +168,9 @@ pub(crate) fn check_condition(condition: &ConditionView, state: KeyRecord) -> Wr
         ConditionView::Absent => state.value.is_none(),
         ConditionView::Present => state.value.is_some(),
         ConditionView::ValueEquals(value) => state.value == Some(value),
+        ConditionView::DigestEquals(digest) => {
+            state.value.is_some_and(|value| digest.matches_value(value))
+        }
         ConditionView::VersionEquals(version) => state.version == version,
     };
     if holds { WriteStatus::Applied } else { WriteStatus::ConditionFailed }

@@ -36,8 +36,8 @@ pub use lifetime::{
 };
 pub use packed_map::prefetch_value;
 pub use payload::{
-    encode_batch, encode_command, encode_part, encode_settle, find_encoded_expiry_s,
-    get_encoded_key, visit_encoded_durations,
+    encode_batch, encode_command, encode_command_with_digest, encode_part, encode_settle,
+    find_encoded_expiry_s, get_encoded_key, visit_encoded_durations,
 };
 pub use queue::{
     AttemptKnowledge, AttemptOutcomes, AttemptStatus, BorrowedKeys, DrainedEntries,

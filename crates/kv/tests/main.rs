@@ -1,5 +1,6 @@
 //! The crate's integration tests. They share one executable, so they run concurrently.
 
+mod condition_digests;
 mod examples;
 mod id_removal;
 mod lost_records;

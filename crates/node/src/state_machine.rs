@@ -89,6 +89,13 @@ pub(crate) fn encode_write(command: &Command, time_s: u32) -> Bytes {
     })
 }
 
+/// Like [`encode_write`], with the digest of a long expected value. Since cluster version 5.
+pub(crate) fn encode_write_with_digest(command: &Command, time_s: u32) -> Bytes {
+    encode_timed_payload(command.get_size(), time_s, |payload| {
+        epochkv_kv::encode_command_with_digest(command, payload)
+    })
+}
+
 /// Since cluster version 5.
 pub(crate) fn encode_part(part: &Part, time_s: u32) -> Bytes {
     encode_timed_payload(part.get_size(), time_s, |payload| epochkv_kv::encode_part(part, payload))

@@ -4,6 +4,7 @@
 //! [`EXTENSION`] is followed by a second byte. Request records keep a hash of the operation's
 //! bytes, so this encoding is part of the disk format.
 
+mod condition_digest;
 mod steps;
 mod transaction;
 
@@ -17,6 +18,8 @@ use crate::{
     Command, Condition, Deadline, Expiry, IdFingerprint, LifetimeOperation, MAX_KEY_SIZE,
     Operation, ReadResult, RemovalStep, RestoredRecord, Settle, WriteStatus,
 };
+use condition_digest::ConditionDigest;
+pub use condition_digest::encode_command_with_digest;
 pub(crate) use steps::BatchView;
 pub use steps::encode_batch;
 pub(crate) use transaction::{EncodedKeys, PartOperationView, PartView};
@@ -59,6 +62,8 @@ const ABSENT: u8 = 1;
 const PRESENT: u8 = 2;
 const VALUE_EQUALS: u8 = 3;
 const VERSION_EQUALS: u8 = 4;
+/// Since cluster version 5.
+const DIGEST_EQUALS: u8 = 5;
 
 /// Appends the payload of `command` to `output`. The payload does not delimit itself.
 pub fn encode_command(command: &Command, output: &mut Vec<u8>) {
@@ -383,6 +388,7 @@ pub(crate) enum ConditionView<'a> {
     Absent,
     Present,
     ValueEquals(&'a [u8]),
+    DigestEquals(ConditionDigest<'a>),
     VersionEquals(u64),
 }
 
@@ -425,6 +431,10 @@ impl<'a> CommandView<'a> {
             OperationView::Change(Change::Lifetime(ref operation)) => {
                 operation.compute_fingerprint()
             }
+            OperationView::Change(
+                Change::Put { condition: ConditionView::DigestEquals(digest), .. }
+                | Change::Delete { condition: ConditionView::DigestEquals(digest) },
+            ) => digest.fingerprint,
             _ => xxh3_64(self.operation_bytes),
         }
     }
@@ -513,6 +523,7 @@ fn read_condition<'a>(reader: &mut Reader<'a>) -> Option<ConditionView<'a>> {
         ABSENT => ConditionView::Absent,
         PRESENT => ConditionView::Present,
         VALUE_EQUALS => ConditionView::ValueEquals(reader.read_sized()?),
+        DIGEST_EQUALS => ConditionView::DigestEquals(ConditionDigest::read(reader)?),
         VERSION_EQUALS => ConditionView::VersionEquals(reader.read_varint()?),
         _ => return None,
     })

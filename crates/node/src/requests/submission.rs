@@ -14,7 +14,7 @@ use crate::context::NodeContext;
 use crate::format::VersionedContent;
 use crate::memory::Fullness;
 use crate::range::Range;
-use crate::state_machine::{encode_batch, encode_part, encode_write};
+use crate::state_machine::{encode_batch, encode_part, encode_write, encode_write_with_digest};
 use crate::{Refusal, Request, Response};
 
 const FENCED_KEY_MESSAGE: &str = "records of permanent request IDs on this key may be lost, so an earlier write with this \
@@ -402,6 +402,9 @@ fn encode_payload(pending: &PendingRequest, context: &mut NodeContext) -> (u64, 
     let (time_s, permanent_time_s) =
         compute_command_times(has_permanent_id, pending.first_use_s, context);
     match &pending.request {
+        Request::Write(command) if context.get_cluster_version() >= crate::ClusterVersion::V5 => {
+            (xxh3_64(&command.key), encode_write_with_digest(command, permanent_time_s))
+        }
         Request::Write(command) => (xxh3_64(&command.key), encode_write(command, permanent_time_s)),
         Request::Batch(batch) => {
             (xxh3_64(&batch.key), encode_batch(batch, time_s, permanent_time_s))
