@@ -19,6 +19,8 @@ const MAX_HOLD_PERCENT: u64 = 50;
 const INTERVALS_PER_ROUND_TRIP: u64 = 16;
 /// The interval of a node whose peers are all near. It is about the duration of a sync.
 const MIN_INTERVAL_US: u64 = 1_000;
+/// The longest round trip to a near peer. A measured one includes the pauses of both nodes.
+const MAX_NEAR_ROUND_TRIP_US: u64 = 4 * MIN_INTERVAL_US;
 
 /// A token bucket of time.
 struct Pacer {
@@ -41,6 +43,8 @@ impl Pacer {
 /// The times of the next cycle, of the next pass for lease reads, and of the held frames.
 pub struct Schedule {
     flush_interval_us: u64,
+    /// The round trip to the farthest peer.
+    round_trip_us: u64,
     cycles: Pacer,
     passes: Pacer,
     next_cycle_us: u64,
@@ -54,6 +58,7 @@ impl Schedule {
     pub fn new(flush_interval_us: u64) -> Self {
         Self {
             flush_interval_us,
+            round_trip_us: u64::MAX,
             cycles: Pacer { interval_us: flush_interval_us, next_step_us: 0 },
             passes: Pacer { interval_us: flush_interval_us / PASSES_PER_INTERVAL, next_step_us: 0 },
             next_cycle_us: 0,
@@ -64,6 +69,7 @@ impl Schedule {
 
     /// Shortens the interval for a node whose farthest peer has a `round_trip_us` that the pauses would dominate.
     pub fn set_round_trip(&mut self, round_trip_us: u64) {
+        self.round_trip_us = round_trip_us;
         let interval_us = (round_trip_us / INTERVALS_PER_ROUND_TRIP).max(MIN_INTERVAL_US);
         self.cycles.interval_us = interval_us.min(self.flush_interval_us);
         self.passes.interval_us = self.cycles.interval_us / PASSES_PER_INTERVAL;
@@ -122,6 +128,14 @@ impl Schedule {
     /// Restores the credit of an idle node, for when a pause would only delay the one waiting client.
     pub fn restore_credit(&mut self) {
         (self.cycles.next_step_us, self.next_cycle_us) = (0, 0);
+    }
+
+    /// Notes that the last cycle has only echoed, or served one sequential reader. Between near nodes no pause follows it,
+    /// which would collect nothing and be most of a read's latency.
+    pub fn record_sequential_read(&mut self) {
+        if self.round_trip_us <= MAX_NEAR_ROUND_TRIP_US {
+            self.restore_credit();
+        }
     }
 
     /// Decides whether the frames of the cycle from `start_us` wait for its sync, which starts at `now_us`. They do on a
@@ -190,6 +204,23 @@ mod tests {
         let intervals_us = [200, 48_000, 236_000, u64::MAX].map(|us| find_interval_us(6_000, us));
         assert_eq!(intervals_us, [1_000, 3_000, 6_000, 6_000]);
         assert_eq!(find_interval_us(500, 200), 500);
+    }
+
+    #[test]
+    fn sequential_read_has_no_pause_only_between_near_nodes() {
+        let is_next_cycle_due = |round_trip_us| {
+            let mut schedule = Schedule::new(INTERVAL_US);
+            schedule.set_round_trip(round_trip_us);
+            collect_pauses(&mut schedule, 1_000_000, 300, false);
+            let start_us = schedule.get_next_step_us(false);
+            schedule.record_cycle(start_us..start_us + 100, false, 0, false);
+            schedule.record_sequential_read();
+            schedule.is_cycle_due(start_us + 100)
+        };
+        assert_eq!(
+            [200, 2_000, 20_000, u64::MAX].map(is_next_cycle_due),
+            [true, true, false, false]
+        );
     }
 
     #[test]
