@@ -64,6 +64,11 @@ pub struct Settings {
     pub max_range_backlog: usize,
     /// The total size of unacknowledged frames to one peer above which they are dropped, unless they are draining.
     pub max_link_buffer_bytes: usize,
+    /// Whether frames to peers are compressed. With records in JSON that saves about a third of the bytes between regions.
+    /// It is off because the size of an encrypted frame then depends on what the values of different clients have in
+    /// common, which lets a client that observes the network test guesses of another's values. Turn it on if all clients
+    /// may read all keys. See `journal/bytes-between-regions.md`.
+    pub compress_peer_traffic: bool,
     /// The size of the changes that wait for the watchers of this node, above which the slowest of those fall behind.
     pub max_watch_buffer_bytes: usize,
     /// The size of the stored data above which writes that could grow it are refused.
@@ -98,6 +103,7 @@ impl Default for Settings {
             max_pending_bytes: 128 << 20,
             max_range_backlog: 30_000,
             max_link_buffer_bytes: 256 << 20,
+            compress_peer_traffic: false,
             max_watch_buffer_bytes: 128 << 20,
             max_data_bytes: 8 << 30,
             max_range_bytes: 64 << 20,

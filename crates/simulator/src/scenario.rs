@@ -117,7 +117,9 @@ impl Scenario {
         let region_count = random.choose_item(&[5, 5, 5, 5, 3, 1]);
         // With the default width every drawn cluster would be a full mesh.
         let overlay_width = [1, 1, 2, Settings::default().overlay_width][(seed % 4) as usize];
-        let settings = Settings { overlay_width, ..draw_settings(random) };
+        let mut settings = Settings { overlay_width, ..draw_settings(random) };
+        // A draw of its own would change the scenario of every seed.
+        settings.compress_peer_traffic = settings.max_log_bytes % 4 == 1;
         let fault_probability = random.choose_item(&[0.1, 0.2, 0.4]);
         let duration_us = random.draw_uniform(8_000_000..=24_000_000);
         Self {

@@ -405,6 +405,11 @@ pub(crate) enum PeerMessage<M = Message> {
     Durations(DurationMessage),
     LogBacklog(LogBacklog),
     Watch(Box<super::watch::WatchMessage>),
+    /// An LZ4 block of a body of `size` bytes, which holds no `Fragment` and no further `Compressed`.
+    Compressed {
+        size: usize,
+        bytes: Bytes,
+    },
 }
 
 /// Since cluster version 5. Lets a member find when the durations of keys end for the other members. `boot` is the asker's.

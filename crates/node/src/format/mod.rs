@@ -4,6 +4,7 @@
 //! version from which each variant may be produced.
 
 mod compact;
+mod compression;
 mod frame;
 mod record;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod versions;
 mod watch;
 
 pub(crate) use self::compact::{CompactDecoder, CompactEncoder, HEAD_SIZE};
+pub(crate) use self::compression::{compress_body, decompress_body};
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
 pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};

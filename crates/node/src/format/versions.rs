@@ -78,6 +78,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             | Self::Directory(_)
             | Self::PreviousPosition { .. } => V1,
             Self::Fragment { .. } => V2,
+            Self::Compressed { .. } => ClusterVersion::V5,
             Self::StreamProposal { .. } | Self::StreamVote { .. } | Self::ExpiredTimes(_) => {
                 ClusterVersion::V3
             }

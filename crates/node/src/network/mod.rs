@@ -72,6 +72,7 @@ pub(crate) struct Links {
     is_pipelined: bool,
     /// The size at which a body is closed. It is small beside the limit of a link's buffers.
     body_target_bytes: usize,
+    uses_compression: bool,
     failure_timeout_us: u64,
     heartbeat_interval_us: u64,
     max_buffer_bytes: usize,
@@ -103,6 +104,7 @@ impl Links {
             cluster_version: ClusterVersion::OLDEST_RUNNING,
             is_pipelined: false,
             body_target_bytes: (settings.max_link_buffer_bytes / 256).clamp(1, BODY_TARGET_BYTES),
+            uses_compression: settings.compress_peer_traffic,
             failure_timeout_us,
             heartbeat_interval_us: settings.heartbeat_interval_ms * 1000,
             max_buffer_bytes: settings.max_link_buffer_bytes,
@@ -355,9 +357,12 @@ impl Links {
 
     /// Returns the channel to append messages to.
     fn get_channel(&mut self, node: NodeId, channel: Channel) -> &mut ReliableChannel {
+        let uses_compression = self.uses_compression && self.cluster_version >= ClusterVersion::V5;
         let peer = self.get_peer_mut(node);
         peer.send_previous_positions();
-        &mut peer.channels[channel as usize]
+        let link = &mut peer.channels[channel as usize];
+        link.uses_compression = uses_compression;
+        link
     }
 
     pub fn is_pipelined(&self) -> bool {

@@ -7,7 +7,7 @@ use epochkv_consensus::Message;
 
 use super::held_messages::HeldMessages;
 use crate::encoding::encode_value;
-use crate::format::{ChannelPosition, CompactEncoder, PeerMessage};
+use crate::format::{ChannelPosition, CompactEncoder, PeerMessage, compress_body};
 
 /// A body is closed once it reaches this size, so that a backlog travels in several frames.
 pub(super) const BODY_TARGET_BYTES: usize = 512 << 10;
@@ -22,6 +22,8 @@ pub(super) struct ReliableChannel {
     pub held: HeldMessages,
     open_body: Vec<u8>,
     encoder: CompactEncoder,
+    /// Whether a body is compressed when it is closed.
+    pub uses_compression: bool,
     /// The time until which the unsent messages can wait for a frame that leaves anyway.
     due_us: u64,
     /// The unacknowledged bodies, from `first_sequence` on. The first `sent_count` are in flight.
@@ -170,8 +172,11 @@ impl ReliableChannel {
                 self.bodies.push_back(body.into());
             }
         } else {
-            self.closed_bytes += size;
-            self.bodies.push_back(Bytes::copy_from_slice(&self.open_body));
+            let compressed =
+                self.uses_compression.then(|| compress_body(&self.open_body)).flatten();
+            let body = Bytes::copy_from_slice(compressed.as_ref().unwrap_or(&self.open_body));
+            self.closed_bytes += body.len();
+            self.bodies.push_back(body);
         }
         self.open_body.clear();
         self.open_body.shrink_to((2 * size).clamp(64 << 10, 512 << 10));

@@ -8,7 +8,7 @@ use crate::encoding::decode_next;
 use crate::expiry::assign_deadlines;
 use crate::format::{
     CompactDecoder, FrameHeader, FrameKind, HEAD_SIZE, LinkHeader, PeerMessage, RelayPath,
-    StreamItem,
+    StreamItem, decompress_body,
 };
 use crate::job::JobOutcome;
 use crate::network::Peer;
@@ -194,7 +194,7 @@ impl Node {
         Ok(result?)
     }
 
-    /// Handles the messages of `body`. `channel` is `None` if it was assembled from fragments, and so can hold none.
+    /// Handles the messages of `body`. `channel` is `None` if it was assembled from fragments or decompressed, and so can hold neither form.
     fn handle_body(
         &mut self,
         (sender, boot): (NodeId, BootId),
@@ -241,6 +241,15 @@ impl Node {
                     if let Some(whole) = links.add_fragment(sender, channel, &bytes, is_last) {
                         self.handle_body((sender, boot), None, decoder, &whole)?;
                     }
+                }
+                PeerMessage::Compressed { size, bytes } => {
+                    channel.ok_or(postcard::Error::DeserializeBadEncoding)?;
+                    self.handle_body(
+                        (sender, boot),
+                        None,
+                        decoder,
+                        &decompress_body(size, &bytes)?,
+                    )?;
                 }
                 PeerMessage::Transactions(batch) => {
                     let (transactions, mut parts) = self.borrow_transactions();
@@ -408,7 +417,8 @@ impl Node {
             PeerMessage::Consensus { .. }
             | PeerMessage::StreamProposal { .. }
             | PeerMessage::Transactions(_)
-            | PeerMessage::Fragment { .. } => unreachable!("handle_body handles {message:?}"),
+            | PeerMessage::Fragment { .. }
+            | PeerMessage::Compressed { .. } => unreachable!("handle_body handles {message:?}"),
             PeerMessage::Directory(delta) => self.configuration.handle_directory_page(
                 sender,
                 *delta,
