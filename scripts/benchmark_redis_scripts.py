@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a rate limiter's script against the cluster in EPOCHKV_CLUSTER, and checks its replies.
 
-The cluster needs allow_counters_without_id. Each connection sends its next pipeline after the replies.
+The cluster needs allow_counters_without_id. A connection has one pipeline in flight.
 """
 
 import argparse

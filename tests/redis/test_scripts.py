@@ -1,5 +1,7 @@
 """Scripts under contention, under ONCE and at their limits, on a cluster of several nodes."""
 
+import os
+import subprocess
 import time
 import uuid
 from collections.abc import Callable
@@ -158,6 +160,12 @@ def test_duplicates_under_once_get_the_original_reply(
     assert client.mget(keys) == ["30"] * key_count
     for request_id in id_lists[0] + id_lists[1]:
         assert "applied" in str(client.execute_command("RESOLVE", keys[-1], request_id))[:40]
+    # gRPC cannot follow the IDs of later runs, and must not report the first run's abort.
+    for request_id in id_lists[1]:
+        command = [os.environ["EPOCHKV"], "--json", "resolve", keys[-1], request_id]
+        output = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
+        assert b"aborted" not in output
+        assert b"applied" in output or b"ran again" in output
 
 
 def test_once_stores_a_reply_without_a_write(port: int, prefix: str) -> None:

@@ -109,6 +109,11 @@ pub fn encode_outcome(mut response: Response, generated_id: Bytes, node: &NodeHa
     }
     match response {
         Response::Get(result) => Reply::Get(result).into(),
+        // "Aborted" would be wrong if the script's next run was applied.
+        Response::Write(result) if result.is_script_conflict() => epochkv_node::Refusal::Invalid(
+            "request_id is that of a Redis script that ran again after a conflict; send RESOLVE through the Redis protocol".into(),
+        )
+        .into(),
         Response::Write(result) => Reply::from(result).into(),
         Response::Transaction(result) => Reply::Transaction(result).into(),
         Response::Hold(result) => Reply::Hold(*result).into(),

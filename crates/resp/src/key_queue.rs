@@ -18,7 +18,6 @@ use epochkv_kv::{
 use epochkv_node::{Refusal, Request, Response};
 
 use super::command_queue::CommandQueue;
-use super::scripts::is_conflict_record;
 use super::task::{Task, generate_request_id};
 
 /// What the node's state contributes to a request.
@@ -134,7 +133,7 @@ impl KeyQueue {
         self.max_step_count = MAX_BATCH_STEP_COUNT;
         match response {
             Response::Batch(results) => self.answer_steps(submission, results, commands, max_size),
-            Response::Write(result) if is_conflict_record(&result) => {
+            Response::Write(result) if result.is_script_conflict() => {
                 commands.advance_resolution(self.sequences[0]);
                 false
             }

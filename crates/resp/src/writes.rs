@@ -9,7 +9,6 @@ use super::arguments::{CommandError, Keyword, parse_integer_argument};
 use super::catalog::{ONLY_IFEQ, ONLY_INTEGERS};
 use super::expiry::{ExpiryOption, TimeFormat, parse_expiry_condition};
 use super::reply::Reply;
-use super::scripts::is_conflict_record;
 
 /// A command that changes one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -229,7 +228,7 @@ impl WriteFormat {
         let is_applied = result.status == WriteStatus::Applied;
         let counter = result.counter.map_or(Reply::Null, Reply::Integer);
         match (self, result.status) {
-            (Self::Fields, _) if is_conflict_record(&result) => Reply::from_error(
+            (Self::Fields, _) if result.is_script_conflict() => Reply::from_error(
                 "UNKNOWN the ID is that of a script that ran again; send RESOLVE without other writes on the key",
             ),
             (Self::Fields, _) => format_fields(result),

@@ -6,12 +6,14 @@
 mod evaluation;
 mod hold;
 mod operation;
+mod receipt;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use evaluation::evaluate_lifetime_operation;
 pub use hold::{Hold, HoldAction, HoldLeg, HoldRequest, HoldResult, MAX_HOLD_LEG_COUNT};
 pub use operation::{ExpiryCondition, LifetimeOperation};
+pub use receipt::RECEIPT_PREFIX;
 
 use crate::{InvalidCommand, WriteResult, WriteStatus};
 

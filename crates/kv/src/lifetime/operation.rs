@@ -97,7 +97,7 @@ pub enum LifetimeOperation {
         /// The hash of the script and its arguments. It alone identifies the transaction, because a retry runs the script
         /// on a later state, and so has other operations.
         call_hash: u64,
-        /// What a retry needs to repeat the reply.
+        /// [`RECEIPT_PREFIX`](crate::RECEIPT_PREFIX), and what a retry needs to repeat the reply.
         receipt: Bytes,
     },
 }

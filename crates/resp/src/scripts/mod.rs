@@ -28,5 +28,5 @@ mod values;
 pub use cache::ScriptCache;
 pub use command::{ScriptCall, ScriptCommand, is_flush};
 pub use job::{Job, Outcome};
-pub use receipt::{derive_next_id, is_conflict_record};
+pub use receipt::derive_next_id;
 pub use scheduler::Scheduler;

@@ -7,8 +7,8 @@
 
 use bytes::Bytes;
 use epochkv_kv::{
-    LifetimeOperation, MAX_VALUE_SIZE, Operation, WriteResult, WriteStatus, get_request_expiry_s,
-    normalize_request_id,
+    LifetimeOperation, MAX_VALUE_SIZE, Operation, RECEIPT_PREFIX, WriteResult,
+    get_request_expiry_s, normalize_request_id,
 };
 
 use super::cache::compute_sha1_text;
@@ -17,8 +17,6 @@ use super::keyspace::require_size;
 use super::values::ScriptReply;
 use crate::arguments::CommandError;
 
-/// The start of each receipt. The only other result with a `previous_value` and no present key is an encoded lifetime.
-const RECEIPT_PREFIX: &[u8] = b"script";
 /// The characters of a UUID that hold only random bits in version 7.
 const RANDOM_RANGE: std::ops::Range<usize> = 24..36;
 
@@ -33,20 +31,9 @@ pub fn derive_next_id(request_id: &Bytes) -> Bytes {
     next_id.into()
 }
 
-/// Returns whether `result`, which answers a resolve, is the record of an aborted commit. [`derive_next_id`] then has the outcome.
-pub fn is_conflict_record(result: &WriteResult) -> bool {
-    result.status == WriteStatus::ConditionFailed
-        && (result.decode_operation_results())
-            .is_some_and(|results| results.first().and_then(find_encoded_reply).is_some())
-}
-
-fn find_encoded_reply(result: &WriteResult) -> Option<&[u8]> {
-    result.previous_value.as_deref().filter(|_| !result.was_present)?.strip_prefix(RECEIPT_PREFIX)
-}
-
 /// Returns the reply in `result`, which is that of the first operation of a commit.
 pub fn find_stored_reply(result: &WriteResult) -> Option<ScriptReply> {
-    postcard::from_bytes(find_encoded_reply(result)?).ok()
+    postcard::from_bytes(result.find_receipt()?).ok()
 }
 
 /// What a commit under `ONCE` stores in its request records.
