@@ -65,6 +65,12 @@ A round-robin queue in the thread pool replaced the lock. Four pipelines of 500 
 
 The bound with five regions is 8,700: 2,000 scripts in two round trips of 115 ms.
 
+### Beside scripts that loop
+
+Four connections sent pipelines of 100 scripts that loop or allocate without end, two of them on the measured key. Another client's script had a median of 2.0 ms, against 1.8 ms
+alone, but one of about 8,400 took 710 ms. That fits a short script that was charged 2 ms, and then waited behind three loops; the cause was not confirmed. A run that exceeds the short time now
+gets a second try on a new interpreter. The maximum of four further runs of 5 s was 16 to 40 ms before that change, and 19 to 67 ms after it, so no gain was measured.
+
 ## Not built
 
 - Scripts inside `MULTI`, and `cjson`, `cmsgpack`, `struct` and `bit`.

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 
 use super::job::Job;
 use super::keyspace::Keyspace;
-use super::sandbox::{Budget, Sandbox};
+use super::sandbox::{Budget, ExceededLimit, Sandbox};
 use super::thread_pool::ThreadPool;
 use super::values::ScriptReply;
 
@@ -73,7 +73,12 @@ fn run_jobs(jobs: &[Arc<Job>], keyspace: Keyspace, lane: Lane) -> Execution {
         let end_time = start_time + MAX_ROUND_TIME * (index as u32 + 1) / jobs.len() as u32;
         let mut replies = Vec::new();
         for call in job.calls.iter().take(max_call_count) {
-            let (reply, size) = match Sandbox::run_call(call, &mut execution.keyspace, budget) {
+            let mut result = Sandbox::run_call(call, &mut execution.keyspace, budget);
+            // Page faults and interrupts count as CPU time too, and must not put a short script behind the loops.
+            if lane == Lane::Short && matches!(result, Err(ExceededLimit::Time(_))) {
+                result = Sandbox::run_call(call, &mut execution.keyspace, budget);
+            }
+            let (reply, size) = match result {
                 Ok(reply) => reply,
                 Err(_) if lane == Lane::Short => break,
                 Err(limit) => (ScriptReply::Error(limit.to_string()), 0),

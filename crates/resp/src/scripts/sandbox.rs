@@ -258,7 +258,8 @@ impl Sandbox {
         sandbox.state.keyspace.replace(keyspace.clone());
         let result = sandbox.execute_call(call, budget);
         let changed_keyspace = sandbox.state.keyspace.take();
-        if sandbox.lua.used_memory() <= MAX_IDLE_MEMORY_SIZE {
+        // The next script would collect the garbage of an interrupted one within its own budget.
+        if result.is_ok() && sandbox.lua.used_memory() <= MAX_IDLE_MEMORY_SIZE {
             IDLE_SANDBOX.set(Some(sandbox));
         }
         match result {
