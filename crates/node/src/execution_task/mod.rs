@@ -11,7 +11,7 @@ use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use epochkv_consensus::RangeId;
-use epochkv_kv::MemoryUse;
+use epochkv_kv::{MemoryUse, Store};
 use rustc_hash::FxHashMap;
 
 use self::batch::{Completion, StateSet, run_batch};
@@ -113,6 +113,7 @@ struct Loan {
     horizon_s: u32,
     memory_use: MemoryUse,
     first_deadline_ms: Option<u64>,
+    is_expiry_paused: bool,
 }
 
 /// A state machine that can be lent to an [`ExecutionTask`]. Dereferencing it takes it back.
@@ -128,9 +129,16 @@ impl StateCell {
     pub fn lend(&mut self, range: RangeId, task: &ExecutionTask, contents: &mut TaskContents) {
         let StateMachine { horizon_s, .. } = *self.deref_mut();
         let (index, memory_use) = (contents.states.slots.len(), self.get_memory_use());
-        let first_deadline_ms = self.find_first_deadline_ms();
-        self.loan =
-            Some(Loan { task: task.clone(), index, horizon_s, memory_use, first_deadline_ms });
+        let (first_deadline_ms, is_expiry_paused) =
+            (self.find_first_deadline_ms(), self.is_expiry_paused());
+        self.loan = Some(Loan {
+            task: task.clone(),
+            index,
+            horizon_s,
+            memory_use,
+            first_deadline_ms,
+            is_expiry_paused,
+        });
         contents.states.slots.push(self.state.take());
         contents.states.indexes.insert(range, index);
     }
@@ -156,6 +164,14 @@ impl StateCell {
         match &self.loan {
             Some(loan) => loan.first_deadline_ms,
             None => self.find_store()?.find_first_deadline_ms(),
+        }
+    }
+
+    /// Like [`Self::get_memory_use`], for [`Store::is_expiry_paused`].
+    pub fn is_expiry_paused(&self) -> bool {
+        match &self.loan {
+            Some(loan) => loan.is_expiry_paused,
+            None => self.find_store().is_some_and(Store::is_expiry_paused),
         }
     }
 
@@ -195,7 +211,7 @@ impl DerefMut for StateCell {
 mod tests {
     use bytes::Bytes;
     use epochkv_consensus::{Instance, Order, Proposal, Release};
-    use epochkv_kv::{Command, Condition, Store};
+    use epochkv_kv::{Command, Condition};
 
     use super::batch::{Answer, MAX_LARGE_RESULT_BYTES};
     use super::*;

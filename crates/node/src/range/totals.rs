@@ -1,6 +1,6 @@
 //! Sums over a node's replicas, which the table keeps current so that nothing has to visit them all.
 
-use epochkv_kv::{MemoryUse, Store};
+use epochkv_kv::MemoryUse;
 
 use super::Range;
 
@@ -17,7 +17,7 @@ pub(crate) struct RangeTotals {
     pub unverified_count: u64,
     /// The replicas with [`super::RangeData::has_fenced_keys`].
     pub fenced_count: u64,
-    /// The replicas for which [`Store::is_expiry_paused`] holds.
+    /// The replicas for which [`epochkv_kv::Store::is_expiry_paused`] holds.
     pub paused_expiry_count: u64,
     /// The replicas for which [`Range::may_be_obsolete`] holds.
     pub possibly_obsolete_count: u64,
@@ -33,10 +33,9 @@ pub(crate) struct RangeTotals {
 }
 
 impl RangeTotals {
-    /// Returns the terms of one replica.
+    /// Returns the terms of one replica. It must not dereference the state machine, which would wait for its execution task.
     pub(super) fn from_range(range: &Range) -> Self {
         let memory = range.data.durable.state.get_memory_use();
-        let store = range.data.durable.state.find_store();
 
         Self {
             replica_count: 1,
@@ -45,7 +44,7 @@ impl RangeTotals {
             stalled_count: range.is_stalled().into(),
             unverified_count: range.awaits_disk_confirmation().into(),
             fenced_count: range.data.has_fenced_keys.into(),
-            paused_expiry_count: store.is_some_and(Store::is_expiry_paused).into(),
+            paused_expiry_count: range.data.durable.state.is_expiry_paused().into(),
             possibly_obsolete_count: range.may_be_obsolete().into(),
             stalled_key_count: range.data.queues.get_stalls().len() as u64,
             unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
