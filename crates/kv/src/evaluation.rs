@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 
+use crate::key_state::KeyState;
 use crate::lifetime::evaluate_lifetime_operation;
 use crate::payload::{
     Addition, BatchView, Change, ConditionView, OperationView, PartOperationView, create_view,
 };
 use crate::queue::StoredResult;
 use crate::records::{KeyRecord, parse_counter};
-use crate::transaction::PartResultWriter;
 use crate::{Lifetime, MAX_VALUE_SIZE, Operation, ReadResult, WriteResult, WriteStatus};
 
 /// Holds a new value that is not in the payload.
@@ -88,35 +88,41 @@ impl Operation {
     }
 }
 
-/// Returns the result of a part with `operations` on `state`, and the state after all that succeed. The status says whether
-/// every required one has.
+/// Gives the result of each of a part's `operations` on `state` to `visit_result`. Returns their summary, whose status says
+/// whether every required one has succeeded, and the state after all that have, if that differs from `state`.
+#[inline]
 pub(crate) fn evaluate_part(
     operations: &[PartOperationView],
-    state: &ReadResult,
-) -> (WriteResult, ReadResult) {
-    let (mut summary, mut new_state) =
-        (describe_state(WriteStatus::Applied, state.into()), state.clone());
-    let (mut writer, mut buffer) = (PartResultWriter::default(), ValueBuffer::default());
+    state: &KeyState,
+    mut visit_result: impl FnMut(WriteResult),
+) -> (WriteResult, Option<KeyState>) {
+    let mut summary = describe_state(WriteStatus::Applied, state.as_record());
+    let (mut new_state, mut buffer) = (None::<KeyState>, ValueBuffer::default());
     for PartOperationView { change, is_required } in operations {
         // Each operation starts from the version before the part, so that they raise it by 1 together.
-        let (result, record) = evaluate_change(
-            change,
-            KeyRecord { version: state.version, ..(&new_state).into() },
-            0,
-            &mut buffer,
-        );
+        let current =
+            KeyRecord { version: state.version, ..new_state.as_ref().unwrap_or(state).as_record() };
+        let (result, record) = evaluate_change(change, current, 0, &mut buffer);
         if let Some(record) = record {
-            new_state = record.into();
+            new_state = Some(record.into());
         }
         if *is_required && result.status != WriteStatus::Applied {
             summary.status = WriteStatus::ConditionFailed;
         }
-        writer.push_result(WriteResult { version: new_state.version, ..result });
+        visit_result(WriteResult {
+            version: new_state.as_ref().unwrap_or(state).version,
+            ..result
+        });
     }
     if summary.status == WriteStatus::Applied {
-        summary.version = new_state.version;
+        summary.version = new_state.as_ref().unwrap_or(state).version;
     }
-    (writer.finish_result(summary), new_state)
+    (summary, new_state.filter(|new_state| new_state != state))
+}
+
+/// Turns the `summary` of a part on a key with `version` into that of an aborted attempt.
+pub(crate) fn abort_summary(summary: &mut WriteResult, version: u64) {
+    (summary.status, summary.version) = (WriteStatus::ConditionFailed, version);
 }
 
 /// Collects the results of the steps of `batch` by their index, until the batch ends or `find_result` gives `None`.

@@ -11,6 +11,7 @@ mod codec;
 mod command;
 mod evaluation;
 mod expired_ids;
+mod key_state;
 mod lifetime;
 mod packed_map;
 mod payload;

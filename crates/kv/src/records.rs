@@ -158,6 +158,14 @@ impl<'a> KeyRecord<'a> {
     }
 }
 
+impl WriteResult {
+    /// Returns the form that [`RequestRecord::write`] takes.
+    #[inline]
+    pub(crate) fn borrow_value(&self) -> (&Self, Option<&[u8]>) {
+        (self, self.previous_value.as_deref())
+    }
+}
+
 /// The result of a request, and the hash of its operation.
 pub(crate) struct RequestRecord<'a> {
     pub fingerprint: u64,
@@ -171,11 +179,12 @@ pub(crate) struct RequestRecord<'a> {
 }
 
 impl<'a> RequestRecord<'a> {
+    /// `previous_value` replaces that of `result`.
     pub fn write(
         stamp_s: u32,
         first_use_s: Option<u32>,
         fingerprint: u64,
-        result: &WriteResult,
+        (result, previous_value): (&WriteResult, Option<&[u8]>),
         output: &mut impl Writer,
     ) {
         let code = STATUSES.iter().position(|&status| status == result.status);
@@ -184,7 +193,7 @@ impl<'a> RequestRecord<'a> {
             | select_flag(result.was_present, WAS_PRESENT_FLAG)
             | select_flag(result.counter.is_some(), COUNTER_FLAG)
             | select_flag(first_use_s.is_some(), FIRST_USE_FLAG)
-            | select_flag(result.previous_value.is_some(), PREVIOUS_VALUE_FLAG);
+            | select_flag(previous_value.is_some(), PREVIOUS_VALUE_FLAG);
         output.write_slice(&stamp_s.to_le_bytes());
         output.write_slice(&fingerprint.to_le_bytes());
         output.write_byte(tag);
@@ -198,7 +207,7 @@ impl<'a> RequestRecord<'a> {
         if let Some(first_use_s) = first_use_s {
             output.write_slice(&first_use_s.to_le_bytes());
         }
-        if let Some(value) = &result.previous_value {
+        if let Some(value) = previous_value {
             output.write_slice(value);
         }
     }

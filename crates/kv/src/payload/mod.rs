@@ -164,7 +164,7 @@ fn encode_restored_record(record: &RestoredRecord, output: &mut Vec<u8>) {
         RestoredRecord::Request { request_id, fingerprint, result } => {
             output.push(RESTORE_REQUEST);
             EncodedId::write(request_id, output);
-            RequestRecord::write(0, None, *fingerprint, result, output);
+            RequestRecord::write(0, None, *fingerprint, result.borrow_value(), output);
         }
         RestoredRecord::KeyWithLifetime(state) => {
             output.write_slice(&[EXTENSION, EXTENDED_RESTORE_KEY_WITH_LIFETIME]);
@@ -236,7 +236,7 @@ pub fn visit_encoded_durations(payload: &[u8], mut visit: impl FnMut(Deadline, O
 pub(crate) enum PayloadView<'a> {
     Command(CommandView<'a>),
     Batch(BatchView<'a>),
-    Part(Box<PartView<'a>>),
+    Part(PartView<'a>),
     Settle(&'a [u8], Box<Settle>),
 }
 

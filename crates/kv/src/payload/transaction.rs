@@ -84,11 +84,7 @@ pub(crate) struct PartOperationView<'a> {
 
 impl<'a> PartView<'a> {
     /// Reads the part from its operation code on.
-    pub(super) fn read(
-        key: &'a [u8],
-        id: EncodedId<'a>,
-        mut reader: Reader<'a>,
-    ) -> Option<Box<Self>> {
+    pub(super) fn read(key: &'a [u8], id: EncodedId<'a>, mut reader: Reader<'a>) -> Option<Self> {
         let known_bits = KIND_MASK | ATTEMPT_FLAG | RETURNS_VALUES_FLAG | READ_PART_FLAG;
         let tag = reader.read_byte().filter(|tag| tag & !known_bits == 0)?;
         let id = (tag & READ_PART_FLAG == 0).then_some(id);
@@ -97,16 +93,8 @@ impl<'a> PartView<'a> {
         let fingerprint = u64::from_le_bytes(reader.read_array()?);
         let returns_values = tag & RETURNS_VALUES_FLAG != 0;
         let (other_keys, operations) = (EncodedKeys::read(&mut reader)?, SmallVec::new());
-        // Each replica decodes a part several times, so it is built in place.
-        let mut part = Box::new(Self {
-            key,
-            id,
-            attempt,
-            fingerprint,
-            returns_values,
-            other_keys,
-            operations,
-        });
+        let mut part =
+            Self { key, id, attempt, fingerprint, returns_values, other_keys, operations };
         read_steps(reader, |is_required, mut body| {
             let OperationView::Change(change) = read_operation(&mut body)? else { return None };
             (body.0.is_empty() && (id.is_some() || change.is_read()))

@@ -1,20 +1,32 @@
 //! Early votes: those of parts behind an undecided part.
 
+use crate::Vote;
 use crate::payload::{Change, PartOperationView};
-use crate::{ReadResult, Vote};
+use crate::records::KeyRecord;
 
 /// The key is a counter from `lowest` to `highest`, whichever of the undecided entries take effect.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct CounterBounds {
-    lowest: i128,
-    highest: i128,
+    lowest: i64,
+    highest: i64,
 }
 
 impl CounterBounds {
-    pub fn from_state(state: &ReadResult) -> Option<Self> {
-        let value = state.value.as_deref().filter(|_| !state.lifetime.is_hold());
-        let counter = crate::parse_counter(value?)?.into();
-        Some(Self { lowest: counter, highest: counter })
+    pub fn from_counter(counter: i64) -> Self {
+        Self { lowest: counter, highest: counter }
+    }
+
+    pub fn from_state(state: KeyRecord) -> Option<Self> {
+        crate::parse_counter(state.value.filter(|_| !state.lifetime.is_hold())?)
+            .map(Self::from_counter)
+    }
+
+    /// Returns the bounds after an addition that may or may not take effect. One that overflows has no effect.
+    pub fn include_addition(self, delta: i64) -> Self {
+        Self {
+            lowest: self.lowest.saturating_add(delta.min(0)),
+            highest: self.highest.saturating_add(delta.max(0)),
+        }
     }
 
     /// Returns the bounds after a `change` that may or may not take effect.
@@ -23,10 +35,7 @@ impl CounterBounds {
             Change::Guard | Change::Get | Change::Check(_) => Some(self),
             Change::Lifetime(operation) => operation.is_read().then_some(self),
             Change::Put { .. } | Change::Delete { .. } => None,
-            Change::Add(addition) => Some(Self {
-                lowest: self.lowest + i128::from(addition.delta.min(0)),
-                highest: self.highest + i128::from(addition.delta.max(0)),
-            }),
+            Change::Add(addition) => Some(self.include_addition(addition.delta)),
         }
     }
 }
@@ -52,8 +61,8 @@ fn predict_success(change: &Change, bounds: Option<CounterBounds>) -> Option<boo
     let Change::Add(addition) = change else {
         return matches!(change, Change::Get).then_some(true);
     };
-    let [lowest, highest] =
-        [bounds?.lowest, bounds?.highest].map(|value| value + i128::from(addition.delta));
+    let [lowest, highest] = [bounds?.lowest, bounds?.highest]
+        .map(|value| i128::from(value) + i128::from(addition.delta));
     let [min, max] =
         [addition.min.unwrap_or(i64::MIN), addition.max.unwrap_or(i64::MAX)].map(i128::from);
     // A failure at both ends proves nothing if one is below `min` and the other above `max`.

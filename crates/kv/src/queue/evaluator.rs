@@ -4,18 +4,22 @@
 //! Beyond it, only bounds of a counter are known, which suffice for most votes. Whatever an evaluation reports is final:
 //! more knowledge only fills in what was `None`.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::bounds::{CounterBounds, find_early_vote};
 use super::{AttemptKnowledge, IdBytes, IdState, QueueEntry, QueuedId, StoredResult, Vote};
 use crate::evaluation::{
-    ValueBuffer, answer_duplicate, collect_batch_results, describe_state, evaluate_change,
-    evaluate_part,
+    ValueBuffer, abort_summary, answer_duplicate, collect_batch_results, describe_state,
+    evaluate_change, evaluate_part,
 };
+use crate::key_state::KeyState;
 use crate::payload::{
     Change, CommandView, OperationView, PartOperationView, PartView, PayloadView,
 };
+use crate::transaction::PartResultWriter;
 use crate::{Attempt, AttemptOutcome, CommandOutcome, ReadResult, WriteResult, WriteStatus};
 
 type KnowledgeSource<'a> = &'a dyn Fn(Attempt) -> AttemptKnowledge;
@@ -40,12 +44,12 @@ pub(super) enum PartEffect {
     /// It adds this to a counter.
     Addition(i64),
     /// It leaves this state.
-    State(Box<ReadResult>),
+    State(Arc<KeyState>),
 }
 
 impl PartEffect {
     /// Returns the effect of `part`, which has `vote`. `new_state` is known at the cursor.
-    fn from_vote(part: &PartView, vote: Vote, new_state: Option<ReadResult>) -> Option<Self> {
+    pub fn from_vote(part: &PartView, vote: Vote, new_state: Option<KeyState>) -> Option<Self> {
         match (vote, &part.operations[..]) {
             _ if part.returns_values || part.find_voting_attempt().is_none() => None,
             (Vote::No, _) => Some(Self::Nothing),
@@ -206,7 +210,7 @@ impl QueueEvaluator {
     }
 
     pub(super) fn get_bounds(&self) -> Option<CounterBounds> {
-        self.state.as_ref().map_or(self.bounds, CounterBounds::from_state)
+        self.state.as_ref().map_or(self.bounds, |state| CounterBounds::from_state(state.into()))
     }
 
     fn widen_bounds<'a>(
@@ -320,22 +324,26 @@ impl QueueEvaluator {
         knowledge: Option<AttemptKnowledge>,
         evaluation: &mut EntryEvaluation,
     ) -> Vote {
-        let (mut result, new_state) = evaluate_part(&part.operations, state);
+        let mut writer = PartResultWriter::default();
+        let (summary, new_state) =
+            evaluate_part(&part.operations, &state.into(), |result| writer.push_result(result));
+        let mut result = writer.finish_result(summary);
         let vote = if result.status == WriteStatus::Applied { Vote::Yes } else { Vote::No };
         evaluation.tentative_result = knowledge.map(|_| result.clone());
         let knowledge = knowledge.unwrap_or(AttemptKnowledge::from_votes([Some(vote)]));
         match (vote, knowledge) {
             (Vote::Yes, AttemptKnowledge::Undecided) => {
                 self.defer_fresh_part(entry, part, Some(vote), knowledge, evaluation);
+                let new_state = new_state.unwrap_or_else(|| state.into());
                 evaluation.effect = PartEffect::from_vote(part, vote, Some(new_state));
                 return vote;
             }
             (_, AttemptKnowledge::Decided(AttemptOutcome::Void)) => return vote,
             (Vote::Yes, AttemptKnowledge::Decided(AttemptOutcome::Applied)) => {
-                evaluation.changes.extend((new_state != *state).then(|| new_state.clone()));
-                evaluation.state_after = Some(new_state);
+                evaluation.changes.extend(new_state.map(ReadResult::from));
+                evaluation.state_after = Some(evaluation.changes.last().unwrap_or(state).clone());
             }
-            _ => (result.status, result.version) = (WriteStatus::ConditionFailed, state.version),
+            _ => abort_summary(&mut result, state.version),
         }
         let awaited_attempt = part.attempt.filter(|_| evaluation.awaits_outcome);
         evaluation.outcome =

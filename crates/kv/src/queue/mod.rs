@@ -20,6 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::key_state::KeyState;
 use crate::payload::{EncodedKeys, PartView, PayloadView};
 use crate::{Attempt, AttemptOutcome, CommandTime, ReadResult, WriteResult, prefetch_value};
 pub use evaluator::{EntryEvaluation, QueueEvaluator};
@@ -155,6 +156,14 @@ impl QueueEntry {
         part.find_voting_attempt()
     }
 
+    /// Returns the part, if it votes and the store had no record of its request ID.
+    #[inline]
+    fn find_fresh_part(&self) -> Option<PartView<'_>> {
+        let [QueuedId { state: IdState::Fresh, .. }] = self.ids[..] else { return None };
+        let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
+        part.attempt.is_some().then_some(part)
+    }
+
     /// Returns the keys of the other parts, if this is a part.
     pub(crate) fn find_encoded_keys(&self) -> Option<EncodedKeys<'_>> {
         let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
@@ -266,6 +275,39 @@ fn find_part_index(
     None
 }
 
+/// Receives the entries of a drain.
+pub(crate) trait DrainVisitor {
+    fn visit_evaluation(
+        &mut self,
+        number: EntryNumber,
+        entry: &QueueEntry,
+        evaluation: &EntryEvaluation,
+    );
+
+    /// Applies a voting part with its outcome to `state`, and returns its vote. Its request ID is fresh, and no other entry
+    /// has it. After `None`, the entry goes to [`Self::visit_evaluation`], which takes several allocations.
+    fn execute_fresh_part(
+        &mut self,
+        _number: EntryNumber,
+        _entry: &QueueEntry,
+        _part: (&PartView, AttemptOutcome),
+        _state: &mut KeyState,
+    ) -> Option<Vote> {
+        None
+    }
+}
+
+impl<Visit: FnMut(EntryNumber, &QueueEntry, &EntryEvaluation)> DrainVisitor for Visit {
+    fn visit_evaluation(
+        &mut self,
+        number: EntryNumber,
+        entry: &QueueEntry,
+        evaluation: &EntryEvaluation,
+    ) {
+        self(number, entry, evaluation);
+    }
+}
+
 impl KeyQueue {
     /// Gives `outcomes` to the queued parts that have none, and returns those that it has used.
     pub fn set_logged_outcomes(
@@ -294,10 +336,15 @@ impl KeyQueue {
     /// to `visit`. The remaining entries get the results that those have stored under their request IDs.
     pub fn drain_entries(
         &mut self,
-        mut visit: impl FnMut(EntryNumber, &QueueEntry, &EntryEvaluation),
+        visit: impl FnMut(EntryNumber, &QueueEntry, &EntryEvaluation),
     ) -> DrainedEntries {
-        let (mut evaluator, mut summaries) =
-            (QueueEvaluator::new(self.state.clone()), SmallVec::new());
+        self.drain_into(&mut { visit })
+    }
+
+    /// Like [`Self::drain_entries`].
+    pub(crate) fn drain_into(&mut self, visitor: &mut impl DrainVisitor) -> DrainedEntries {
+        let (mut state, mut summaries) = (KeyState::from(&self.state), SmallVec::new());
+        let mut evaluator = QueueEvaluator::from_position(None, None);
         let shared_hashes = self.find_shared_id_hashes();
         let shares_id = |entry: &QueueEntry| {
             !shared_hashes.is_empty()
@@ -307,20 +354,31 @@ impl KeyQueue {
             if let Some((_, later)) = self.entries.get(index + PREFETCH_DISTANCE) {
                 prefetch_value(&*later.payload);
             }
+            let is_shared = shares_id(entry);
+            if !is_shared && let Some(part) = entry.find_fresh_part() {
+                let Some(outcome) = entry.outcome else { break };
+                if let Some(vote) =
+                    visitor.execute_fresh_part(*number, entry, (&part, outcome), &mut state)
+                {
+                    summaries.push((Some(vote), state.version));
+                    continue;
+                }
+            }
+            evaluator.resume_at(Some(state.clone().into()), None);
             let evaluation = evaluator.evaluate_entry(entry, &|_| AttemptKnowledge::Undecided);
-            let Some(state) =
+            let Some(state_after) =
                 evaluation.state_after.as_ref().filter(|_| !evaluation.awaits_outcome)
             else {
                 break;
             };
+            state = state_after.into();
             summaries.push((evaluation.vote, state.version));
-            visit(*number, entry, &evaluation);
-            if shares_id(entry) {
+            visitor.visit_evaluation(*number, entry, &evaluation);
+            if is_shared {
                 evaluator.record_id_uses(&evaluation);
             }
-            evaluator.resume_at(evaluation.state_after, None);
         }
-        self.state = evaluator.get_state().clone();
+        self.state = state.into();
         self.entries.drain(..summaries.len());
         for (_, entry) in self.entries.iter_mut().filter(|(_, entry)| shares_id(entry)) {
             // The request record of a drained entry can expire before the next drain.

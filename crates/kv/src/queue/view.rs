@@ -5,8 +5,8 @@
 //! An entry leaves the cache before its drain, so it is small, and its results are computed again when they are needed.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -16,8 +16,11 @@ use super::{
     AttemptKnowledge, DrainedEntries, EntryEvaluation, EntryNumber, QueueEntry, QueueEvaluator,
     Vote, find_part_index,
 };
-use crate::payload::PayloadView;
-use crate::{Attempt, AttemptOutcome, ReadResult, parse_counter};
+use crate::evaluation::evaluate_part;
+use crate::key_state::KeyState;
+use crate::payload::{Change, PartOperationView, PayloadView};
+use crate::records::KeyRecord;
+use crate::{Attempt, AttemptOutcome, Lifetime, ReadResult, WriteStatus, parse_counter};
 
 /// The evaluations beyond the cursor that each new entry or fact permits to repeat. It keeps the total cost linear.
 const REPETITIONS_PER_INPUT: usize = 4;
@@ -34,44 +37,62 @@ enum KeyPosition {
         value: i64,
         version: u64,
     },
-    State(ReadResult),
+    /// Like `Counter`, for a new key.
+    Absent {
+        version: u64,
+    },
+    State(Arc<KeyState>),
 }
 
 impl KeyPosition {
     fn from_evaluation(evaluation: &EntryEvaluation) -> Self {
         let beyond_cursor = Self::BeyondCursor(evaluation.bounds_after);
-        evaluation.state_after.as_ref().map_or(beyond_cursor, Self::from_state)
+        evaluation.state_after.as_ref().map_or(beyond_cursor, Self::from_result)
     }
 
-    fn from_state(state: &ReadResult) -> Self {
-        let text = state.value.as_deref().filter(|_| state.lifetime.is_unlimited());
-        let counter = text
-            .and_then(parse_counter)
-            .filter(|&value| Some(itoa::Buffer::new().format(value).as_bytes()) == text);
-        counter.map_or_else(
-            || Self::State(state.clone()),
-            |value| Self::Counter { value, version: state.version },
-        )
+    fn from_result(state: &ReadResult) -> Self {
+        Self::from_small_state(state.into()).unwrap_or_else(|| Self::State(Arc::new(state.into())))
     }
 
-    fn find_state(&self) -> Option<ReadResult> {
+    fn from_small_state(state: KeyRecord) -> Option<Self> {
+        let KeyRecord { value, version, .. } =
+            Some(state).filter(|state| state.lifetime.is_unlimited())?;
+        let Some(text) = value else { return Some(Self::Absent { version }) };
+        // A counter has only one spelling.
+        parse_counter(text).map(|value| Self::Counter { value, version })
+    }
+
+    fn find_state(&self) -> Option<KeyState> {
         match *self {
             Self::BeyondCursor(_) => None,
-            Self::Counter { value, version } => {
-                let text = Bytes::copy_from_slice(itoa::Buffer::new().format(value).as_bytes());
-                Some(ReadResult::new(Some(text), version))
-            }
-            Self::State(ref state) => Some(state.clone()),
+            Self::Counter { value, version } => Some(
+                KeyRecord::new(0, version, Some(itoa::Buffer::new().format(value).as_bytes()))
+                    .into(),
+            ),
+            Self::Absent { version } => Some(KeyRecord::new(0, version, None).into()),
+            Self::State(ref state) => Some(KeyState::clone(state)),
         }
     }
 
     fn find_version(&self) -> Option<u64> {
         match *self {
             Self::BeyondCursor(_) => None,
-            Self::Counter { version, .. } | Self::State(ReadResult { version, .. }) => {
-                Some(version)
-            }
+            Self::Counter { version, .. } | Self::Absent { version } => Some(version),
+            Self::State(ref state) => Some(state.version),
         }
+    }
+
+    fn find_bounds(&self) -> Option<CounterBounds> {
+        match *self {
+            Self::BeyondCursor(bounds) => bounds,
+            Self::Counter { value, .. } => Some(CounterBounds::from_counter(value)),
+            Self::Absent { .. } => None,
+            Self::State(ref state) => CounterBounds::from_state(state.as_record()),
+        }
+    }
+
+    fn find_lifetime(&self) -> Option<Lifetime> {
+        if let Self::State(state) = self { Some(state.lifetime) } else { None }
     }
 }
 
@@ -100,7 +121,7 @@ pub struct ViewEntry<Data> {
 #[derive(Debug)]
 pub struct QueueView<Data> {
     /// The state of the key before the first entry.
-    state: ReadResult,
+    state: KeyPosition,
     entries: VecDeque<ViewEntry<Data>>,
     start: ViewPosition,
     /// The first entry after which the state is unknown.
@@ -120,6 +141,7 @@ pub struct QueueView<Data> {
     /// has been drained, so that the store decides about it now.
     outdated_positions: BTreeSet<ViewPosition>,
     /// The positions of the entries with each hash of a request ID, in ascending order. It is empty until a second entry joins.
+    /// Drained positions stay until they are the majority, because one pass over the map is faster than a lookup for each.
     id_positions: FxHashMap<u64, SmallVec<[ViewPosition; 2]>>,
 }
 
@@ -127,7 +149,7 @@ impl<Data> QueueView<Data> {
     /// Returns an empty view of a key that has `state`.
     pub fn new(state: ReadResult) -> Self {
         Self {
-            state,
+            state: KeyPosition::from_result(&state),
             entries: VecDeque::with_capacity(1),
             start: 0,
             cursor: 0,
@@ -160,8 +182,8 @@ impl<Data> QueueView<Data> {
     /// Returns the deadline at the cursor, unless the key has it before the first entry too.
     pub fn find_undrained_deadline(&self) -> Option<crate::Deadline> {
         let last = &self.entries[self.cursor.checked_sub(self.start + 1)?];
-        let KeyPosition::State(ReadResult { lifetime, .. }) = last.after else { return None };
-        lifetime.find_deadline().filter(|_| lifetime != self.state.lifetime)
+        let lifetime = last.after.find_lifetime()?;
+        lifetime.find_deadline().filter(|_| Some(lifetime) != self.state.find_lifetime())
     }
 
     /// Returns the entry at `position`, which must be in the view.
@@ -193,7 +215,7 @@ impl<Data> QueueView<Data> {
 
     /// Returns the state of the key after the entry at `position`, if the cursor has passed that.
     pub fn find_state_after(&self, position: ViewPosition) -> Option<ReadResult> {
-        self.get_entry(position).after.find_state()
+        self.get_entry(position).after.find_state().map(ReadResult::from)
     }
 
     /// Appends an entry, and returns its position.
@@ -217,7 +239,7 @@ impl<Data> QueueView<Data> {
             effect: None,
             after,
         });
-        if self.entries.len() == 2 && self.id_positions.is_empty() {
+        if self.entries.len() == 2 {
             self.register_ids(self.start);
         }
         if self.entries.len() > 1 {
@@ -231,6 +253,7 @@ impl<Data> QueueView<Data> {
     fn register_ids(&mut self, position: ViewPosition) {
         for hash in SmallVec::<[_; 1]>::from_iter(self.get_entry(position).entry.iter_id_hashes()) {
             let positions = self.id_positions.entry(hash).or_default();
+            positions.retain(|other| *other >= self.start);
             let earlier = positions.last().copied();
             if earlier != Some(position) {
                 positions.push(position);
@@ -280,11 +303,83 @@ impl<Data> QueueView<Data> {
             (self.repetition_budget + count).min(REPETITIONS_PER_INPUT * self.entries.len());
     }
 
-    /// Evaluates one entry about which more may be known, and returns that with its position. Returns `None` once the view is
-    /// current. Whatever an evaluation reports is final. A part that has voted and returns no values may get no further one.
-    pub fn evaluate_next_entry(&mut self) -> Option<(ViewPosition, EntryEvaluation)> {
+    /// Evaluates one entry about which more may be known, and returns its position. Returns `None` once the view is current.
+    /// The evaluation is omitted for a part that returns no values, if there is only [`ViewEntry::vote`] to report.
+    /// Whatever an evaluation reports is final. A part that has voted and returns no values may get no further one.
+    pub fn evaluate_next_entry(&mut self) -> Option<(ViewPosition, Option<Box<EntryEvaluation>>)> {
         let position = self.select_next_entry()?;
-        let mut evaluation = self.compute_evaluation(position);
+        let has_only_vote = self.evaluate_vote(position).is_some();
+        Some((position, (!has_only_vote).then(|| self.evaluate_entry(position))))
+    }
+
+    fn get_position_before(&self, position: ViewPosition) -> &KeyPosition {
+        if position == self.start { &self.state } else { &self.get_entry(position - 1).after }
+    }
+
+    /// Returns the vote and the effect of the part at `position`, and the bounds after it if it may be applied. It is `None`
+    /// if one of the first two is unknown, or the origin needs results.
+    fn find_effect(
+        &self,
+        position: ViewPosition,
+    ) -> Option<(Vote, PartEffect, Option<CounterBounds>)> {
+        let part =
+            self.get_entry(position).entry.find_fresh_part().filter(|part| !part.returns_values)?;
+        let before = self.get_position_before(position);
+        let bounds = before.find_bounds();
+        let (vote, new_state) = match &part.operations[..] {
+            [PartOperationView { change: Change::Add(_), is_required: true }]
+                if bounds.is_some() =>
+            {
+                (find_early_vote(&part.operations, bounds)?, None)
+            }
+            operations => {
+                let state = before.find_state()?;
+                let (summary, new_state) = evaluate_part(operations, &state, drop);
+                let new_state = new_state.unwrap_or(state);
+                (summary.status == WriteStatus::Applied).then_some((Vote::Yes, Some(new_state)))?
+            }
+        };
+        let mut changes = part.operations.iter().map(|item| &item.change);
+        let bounds_after =
+            bounds.and_then(|bounds| changes.try_fold(bounds, CounterBounds::include_change));
+        Some((vote, PartEffect::from_vote(&part, vote, new_state)?, bounds_after))
+    }
+
+    /// Does what [`Self::evaluate_entry`] does for a usual part, without computing its results. After `None` nothing has changed.
+    fn evaluate_vote(&mut self, position: ViewPosition) -> Option<()> {
+        let entry = self.get_entry(position);
+        let is_undecided = entry.knowledge == AttemptKnowledge::Undecided;
+        // The cursor would have passed a decided part, if its effect had sufficed.
+        let is_blocked = position == self.cursor && entry.effect.is_some() && !is_undecided;
+        if entry.shares_id || position < self.cursor || is_blocked {
+            return None;
+        }
+        let before = self.get_position_before(position);
+        let (vote, effect, bounds_after) = match (entry.vote, &entry.effect) {
+            (Some(vote), Some(PartEffect::Nothing)) => (vote, PartEffect::Nothing, None),
+            (Some(vote), &Some(PartEffect::Addition(delta))) => {
+                let bounds = before.find_bounds().map(|bounds| bounds.include_addition(delta));
+                (vote, PartEffect::Addition(delta), bounds)
+            }
+            _ => self.find_effect(position)?,
+        };
+        let has_effect = !matches!(effect, PartEffect::Nothing);
+        let may_apply =
+            is_undecided || entry.knowledge == AttemptKnowledge::Decided(AttemptOutcome::Applied);
+        let bounds = if has_effect && may_apply { bounds_after } else { before.find_bounds() };
+        if position == self.cursor {
+            self.is_cursor_stale = !(has_effect && is_undecided);
+            self.are_bounds_stale |= position < self.evaluated_end;
+        }
+        self.evaluated_end = self.evaluated_end.max(position + 1);
+        let entry = self.get_entry_mut(position);
+        (entry.vote, entry.effect) = (Some(vote), Some(effect));
+        entry.after = KeyPosition::BeyondCursor(bounds);
+        Some(())
+    }
+
+    fn evaluate_entry(&mut self, position: ViewPosition) -> Box<EntryEvaluation> {
+        let mut evaluation = Box::new(self.compute_evaluation(position));
         let is_passed = position < self.cursor;
         if position == self.cursor {
             self.is_cursor_stale = evaluation.state_after.is_some();
@@ -300,12 +395,12 @@ impl<Data> QueueView<Data> {
         self.evaluated_end = self.evaluated_end.max(position + 1);
         let entry = self.get_entry_mut(position);
         entry.vote = entry.vote.or(evaluation.vote);
-        entry.evaluation = entry.shares_id.then(|| Box::new(evaluation.clone()));
+        entry.evaluation = entry.shares_id.then(|| evaluation.clone());
         if !is_passed {
             entry.effect = evaluation.effect.take();
             entry.after = KeyPosition::from_evaluation(&evaluation);
         }
-        Some((position, evaluation))
+        evaluation
     }
 
     /// Marks the next entry with each request ID of the one at `position` as outdated, unless it has voted. A pass over all
@@ -325,16 +420,14 @@ impl<Data> QueueView<Data> {
     fn find_decided_position(&self) -> Option<KeyPosition> {
         let index = self.cursor - self.start;
         let entry = self.entries.get(index).filter(|entry| !entry.shares_id)?;
-        let get_previous = || match index.checked_sub(1) {
-            Some(previous) => self.entries[previous].after.clone(),
-            None => KeyPosition::from_state(&self.state),
-        };
+        let get_previous = || self.get_position_before(self.cursor).clone();
         match (entry.effect.as_ref()?, entry.knowledge) {
             (PartEffect::Nothing, _) => Some(get_previous()),
             (_, AttemptKnowledge::Undecided) => None,
-            (PartEffect::State(state), AttemptKnowledge::Decided(AttemptOutcome::Applied)) => {
-                Some(KeyPosition::from_state(state))
-            }
+            (PartEffect::State(state), AttemptKnowledge::Decided(AttemptOutcome::Applied)) => Some(
+                KeyPosition::from_small_state(state.as_record())
+                    .unwrap_or_else(|| KeyPosition::State(state.clone())),
+            ),
             (PartEffect::Addition(delta), AttemptKnowledge::Decided(AttemptOutcome::Applied)) => {
                 let KeyPosition::Counter { value, version } = get_previous() else { return None };
                 Some(KeyPosition::Counter {
@@ -381,7 +474,8 @@ impl<Data> QueueView<Data> {
     /// Returns the other entries that may have a request ID of `entry`, in ascending order.
     fn list_id_positions(&self, entry: &QueueEntry) -> Vec<ViewPosition> {
         let lists = entry.iter_id_hashes().filter_map(|hash| self.id_positions.get(&hash));
-        let mut positions: Vec<_> = lists.flatten().copied().collect();
+        let mut positions =
+            Vec::from_iter(lists.flatten().copied().filter(|&other| other >= self.start));
         positions.sort_unstable();
         positions.dedup();
         positions
@@ -389,12 +483,9 @@ impl<Data> QueueView<Data> {
 
     /// Returns the evaluator before the entry at `position`, without the request IDs of earlier entries.
     fn create_evaluator(&self, position: ViewPosition) -> QueueEvaluator {
-        if position == self.start {
-            return QueueEvaluator::new(self.state.clone());
-        }
-        match &self.get_entry(position - 1).after {
+        match self.get_position_before(position) {
             &KeyPosition::BeyondCursor(bounds) => QueueEvaluator::from_position(None, bounds),
-            known => QueueEvaluator::from_position(known.find_state(), None),
+            known => QueueEvaluator::from_position(known.find_state().map(ReadResult::from), None),
         }
     }
 
@@ -432,8 +523,8 @@ impl<Data> QueueView<Data> {
     ///
     /// If the view has found another vote or state.
     pub fn pop_entries(&mut self, drained: DrainedEntries, mut visit: impl FnMut(ViewEntry<Data>)) {
-        for (index, &(vote, version)) in drained.summaries.iter().enumerate() {
-            let (position, entry) = (self.start, self.get_entry(self.start));
+        for &(vote, version) in &drained.summaries {
+            let entry = self.get_entry(self.start);
             let number = entry.number;
             assert_eq!(
                 (entry.vote, entry.after.find_version()),
@@ -445,19 +536,17 @@ impl<Data> QueueView<Data> {
             }
             let entry = self.entries.pop_front().expect("the view has each drained entry");
             self.start += 1;
-            let is_last = index + 1 == drained.summaries.len();
-            if is_last || self.entries[0].shares_id {
-                self.state = entry.after.find_state().expect("the cursor has passed the entry");
-            }
-            for hash in entry.entry.iter_id_hashes() {
-                if let Some(mut positions) = self.id_positions.remove(&hash) {
-                    positions.retain(|other| *other != position);
-                    self.id_positions.extend((!positions.is_empty()).then_some((hash, positions)));
-                }
-            }
+            self.state = entry.after.clone();
             visit(entry);
         }
-        assert_eq!(self.state, drained.state, "the view and the drain end in different states");
+        assert_eq!(
+            self.state.find_state(),
+            Some((&drained.state).into()),
+            "the view and the drain end in different states"
+        );
+        if self.id_positions.len() > 2 * self.entries.len() {
+            self.id_positions.retain(|_, positions| positions.last() >= Some(&self.start));
+        }
     }
 
     /// Gives the results of the first entry to the later ones with its request IDs, as its drain does in the store.

@@ -176,10 +176,13 @@ impl<Value: TableValue> EntryTable<Value> {
             keys.insert(InlineKey::from_slice(key), entry.into());
             return;
         };
-        let replaced =
-            find_index(entries, number).map_or_else(|index| index..index, |index| index..index + 1);
-        self.size -= measure_entries(key, &entries[replaced.clone()]);
-        entries.splice(replaced, entry);
+        let [entry] = entry;
+        match find_index(entries, number) {
+            Ok(index) => {
+                self.size -= measure_entries(key, &[std::mem::replace(&mut entries[index], entry)])
+            }
+            Err(index) => entries.insert(index, entry),
+        }
     }
 
     /// Lets `update` change or remove the entries of `key`, if it has any. It takes time linear in their count.

@@ -251,7 +251,7 @@ impl Store {
                 self.execute_change(command.key, change, position, horizon_s, sink)
             }
         };
-        self.store_result(&slot, fingerprint, &result, time);
+        self.store_result(&slot, fingerprint, result.borrow_value(), time);
         result
     }
 
@@ -288,7 +288,7 @@ impl Store {
         &mut self,
         slot: &RequestSlot,
         fingerprint: u64,
-        result: &WriteResult,
+        (result, previous_value): (&WriteResult, Option<&[u8]>),
         CommandTime { horizon_s, origin_s, keeps_first_use }: CommandTime,
     ) {
         let time_s = origin_s.unwrap_or(0);
@@ -301,7 +301,13 @@ impl Store {
         let mut record = Scratch::new();
         let first_use_s = (keeps_first_use && is_removable(slot.get_id(), || result.status))
             .then(|| time_s.max(self.get_stamp_floor_s()));
-        RequestRecord::write(stamp_s, first_use_s, fingerprint, result, &mut record);
+        RequestRecord::write(
+            stamp_s,
+            first_use_s,
+            fingerprint,
+            (result, previous_value),
+            &mut record,
+        );
         self.requests.insert(slot, &record);
     }
 
@@ -355,7 +361,7 @@ impl Store {
         {
             return WriteStatus::ConditionFailed;
         }
-        self.store_result(&slot, record.fingerprint, &record.to_result(), time);
+        self.store_result(&slot, record.fingerprint, record.to_result().borrow_value(), time);
         WriteStatus::Applied
     }
 }

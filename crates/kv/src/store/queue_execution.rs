@@ -7,15 +7,18 @@ use super::Store;
 use super::entry_table::StoredOutcome;
 use super::execution::IdCheck;
 use crate::codec::Reader;
+use crate::evaluation::{abort_summary, evaluate_part};
+use crate::key_state::KeyState;
 use crate::packed_map::Position;
-use crate::payload::{PartView, PayloadView};
-use crate::queue::{IdState, QueuedId};
+use crate::payload::{EncodedKeys, PartView, PayloadView};
+use crate::queue::{DrainVisitor, IdState, QueuedId};
 use crate::records::KeyRecord;
 use crate::request_id::EncodedId;
+use crate::transaction::PartResultWriter;
 use crate::{
     ApplySink, Attempt, AttemptKnowledge, AttemptOutcome, CommandOutcome, CommandTime,
     EntryEvaluation, EntryNumber, KeyChange, KeyQueue, PartHeader, QueueEntry, QueueEvaluator,
-    QueueEvent, ReadResult, Settle,
+    QueueEvent, ReadResult, Settle, Vote, WriteResult, WriteStatus,
 };
 
 /// Maxima and a count over all keys of a range. No command reads them, so the order across keys does not matter.
@@ -176,12 +179,23 @@ impl Store {
             });
         }
         for (index, stored) in evaluation.iter_records() {
-            let QueuedId { id, time, .. } = &entry.ids[index];
-            let id = EncodedId::read(&mut Reader(id)).expect("a queued request ID is valid");
-            let time = CommandTime { horizon_s: horizon_s.max(time.horizon_s), ..*time };
-            let slot = self.requests.find_slot_in_any_case(id, key);
-            self.store_result(&slot, stored.fingerprint, &stored.result, time);
+            let result = stored.result.borrow_value();
+            self.store_queued_result(key, &entry.ids[index], stored.fingerprint, result, horizon_s);
         }
+    }
+
+    fn store_queued_result(
+        &mut self,
+        key: &[u8],
+        QueuedId { id, time, .. }: &QueuedId,
+        fingerprint: u64,
+        result: (&WriteResult, Option<&[u8]>),
+        horizon_s: u32,
+    ) {
+        let id = EncodedId::read(&mut Reader(id)).expect("a queued request ID is valid");
+        let time = CommandTime { horizon_s: horizon_s.max(time.horizon_s), ..*time };
+        let slot = self.requests.find_slot_in_any_case(id, key);
+        self.store_result(&slot, fingerprint, result, time);
     }
 
     pub(super) fn execute_settle(
@@ -233,24 +247,88 @@ impl Store {
         horizon_s: u32,
         sink: &mut dyn ApplySink,
     ) {
-        let mut has_changed = false;
-        let drained = queue.drain_entries(|number, entry, evaluation| {
-            has_changed |= !evaluation.changes.is_empty();
-            self.store_records(key, entry, evaluation, horizon_s, sink);
-            let Some(outcome) = entry.outcome else { return };
-            self.progress.drained_timestamp =
-                self.progress.drained_timestamp.max(Some(number.attempt));
-            self.progress.drained_count += 1;
-            if outcome != AttemptOutcome::Void
-                && forgotten.binary_search(&number.attempt).is_err()
-                && let Some(other_keys) = entry.find_encoded_keys()
-            {
-                self.retained.put_value(key, number, StoredOutcome::new(outcome, other_keys));
-            }
-        });
-        self.store_state(key, Some(&drained.state).filter(|_| has_changed), horizon_s);
+        let mut drain =
+            StoreDrain { store: self, key, forgotten, horizon_s, sink, has_changed: false };
+        let drained = queue.drain_into(&mut drain);
+        let state = Some(&drained.state).filter(|_| drain.has_changed);
+        self.store_state(key, state, horizon_s);
         if !drained.summaries.is_empty() {
             sink.push_queue_event(key, QueueEvent::Drained(drained));
         }
+    }
+}
+
+/// Writes the request records and the retained outcomes of a drain.
+struct StoreDrain<'a> {
+    store: &'a mut Store,
+    key: &'a [u8],
+    forgotten: &'a [Attempt],
+    horizon_s: u32,
+    sink: &'a mut dyn ApplySink,
+    has_changed: bool,
+}
+
+impl StoreDrain<'_> {
+    fn finish_part(
+        &mut self,
+        number: EntryNumber,
+        outcome: AttemptOutcome,
+        other_keys: EncodedKeys,
+    ) {
+        let Store { progress, retained, .. } = self.store;
+        progress.drained_timestamp = progress.drained_timestamp.max(Some(number.attempt));
+        progress.drained_count += 1;
+        if outcome != AttemptOutcome::Void && self.forgotten.binary_search(&number.attempt).is_err()
+        {
+            retained.put_value(self.key, number, StoredOutcome::new(outcome, other_keys));
+        }
+    }
+}
+
+impl DrainVisitor for StoreDrain<'_> {
+    fn visit_evaluation(
+        &mut self,
+        number: EntryNumber,
+        entry: &QueueEntry,
+        evaluation: &EntryEvaluation,
+    ) {
+        self.has_changed |= !evaluation.changes.is_empty();
+        self.store.store_records(self.key, entry, evaluation, self.horizon_s, self.sink);
+        if let Some(outcome) = entry.outcome {
+            self.finish_part(number, outcome, entry.find_encoded_keys().unwrap_or_default());
+        }
+    }
+
+    fn execute_fresh_part(
+        &mut self,
+        number: EntryNumber,
+        entry: &QueueEntry,
+        (part, outcome): (&PartView, AttemptOutcome),
+        state: &mut KeyState,
+    ) -> Option<Vote> {
+        let mut writer = PartResultWriter::default();
+        let (mut summary, new_state) =
+            evaluate_part(&part.operations, state, |result| writer.push_result(result));
+        let vote = if summary.status == WriteStatus::Applied { Vote::Yes } else { Vote::No };
+        if (vote, outcome) != (Vote::Yes, AttemptOutcome::Applied) {
+            abort_summary(&mut summary, state.version);
+        } else if let Some(new_state) = new_state {
+            (*state, self.has_changed) = (new_state, true);
+            let KeyRecord { value, version, .. } = state.as_record();
+            self.sink.push_change(KeyChange { key: self.key, value, version });
+        }
+        if outcome != AttemptOutcome::Void {
+            let (summary, results) = writer.borrow_result(summary);
+            let result = (&summary, Some(results));
+            self.store.store_queued_result(
+                self.key,
+                &entry.ids[0],
+                part.fingerprint,
+                result,
+                self.horizon_s,
+            );
+        }
+        self.finish_part(number, outcome, part.other_keys);
+        Some(vote)
     }
 }

@@ -8,6 +8,7 @@
 //! No other result has both of these fields. A value that repeats the last long one is encoded once.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::{MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATION_COUNT, MAX_VALUE_SIZE, WriteResult};
 
@@ -24,9 +25,33 @@ fn is_long_value(value: &Bytes) -> bool {
     value.len() > MAX_RESULT_OVERHEAD_BYTES / 2
 }
 
+/// The results of a usual part need no allocation.
+#[derive(Default)]
+struct EncodedResults(SmallVec<[u8; 48]>);
+
+impl postcard::ser_flavors::Flavor for &mut EncodedResults {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct PartResultWriter {
-    encoded: Vec<u8>,
+    encoded: EncodedResults,
     result_count: i64,
     last_value: Option<Bytes>,
 }
@@ -37,19 +62,22 @@ impl PartResultWriter {
             .previous_value
             .take_if(|value| Some(&*value) == self.last_value.as_ref())
             .is_some();
-        self.encoded.reserve(MAX_RESULT_OVERHEAD_BYTES / 2);
-        self.encoded =
-            postcard::to_extend(&(&result, is_repeated), std::mem::take(&mut self.encoded))
-                .expect("encoding to a Vec cannot fail");
+        postcard::serialize_with_flavor(&(&result, is_repeated), &mut self.encoded)
+            .expect("the buffer accepts every write");
         self.last_value = result.previous_value.filter(is_long_value).or(self.last_value.take());
         self.result_count += 1;
+    }
+
+    /// Like [`Self::finish_result`], without a copy. The second item is its `previous_value`.
+    pub fn borrow_result(&self, summary: WriteResult) -> (WriteResult, &[u8]) {
+        (WriteResult { counter: Some(self.result_count), ..summary }, &self.encoded.0)
     }
 
     /// Returns `summary` with the results of the operations.
     pub fn finish_result(self, summary: WriteResult) -> WriteResult {
         WriteResult {
             counter: Some(self.result_count),
-            previous_value: Some(self.encoded.into()),
+            previous_value: Some(self.encoded.0.into_vec().into()),
             ..summary
         }
     }

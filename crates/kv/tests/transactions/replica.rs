@@ -187,7 +187,11 @@ impl Replica {
 
     fn evaluate_view(&mut self, log: &mut KeyLog) {
         while let Some((position, evaluation)) = self.view.evaluate_next_entry() {
-            log.record_evaluation(self.view.get_entry(position).number, &evaluation);
+            let entry = self.view.get_entry(position);
+            record_fact(&mut log.votes, log.indexes[&entry.number], entry.vote);
+            if let Some(evaluation) = evaluation {
+                log.record_evaluation(entry.number, &evaluation);
+            }
         }
     }
 

@@ -156,7 +156,7 @@ impl Views {
         {
             if asker == attempt.origin_node
                 && let Some(report) =
-                    view.create_report(position, &view.queue.compute_evaluation(position))
+                    view.create_report(position, Some(&view.queue.compute_evaluation(position)))
             {
                 parts.context.send_transaction_message(asker, &TransactionMessage::Report(report));
             }

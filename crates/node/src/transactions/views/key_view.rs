@@ -171,12 +171,15 @@ impl KeyView {
     pub fn create_report(
         &self,
         position: ViewPosition,
-        evaluation: &EntryEvaluation,
+        evaluation: Option<&EntryEvaluation>,
     ) -> Option<PartReport> {
         let entry = self.queue.get_entry(position);
         let part = entry.data.as_ref()?;
-        let find_result = || evaluation.outcome.clone().and_then(CommandOutcome::into_write_result);
-        let status = match (evaluation.vote, &evaluation.tentative_result) {
+        let find_result =
+            || evaluation?.outcome.clone().and_then(CommandOutcome::into_write_result);
+        let known =
+            evaluation.map(|evaluation| (evaluation.vote, evaluation.tentative_result.as_ref()));
+        let status = match known.unwrap_or((entry.vote, None)) {
             (None, _) => PartStatus::Evaluated(find_result().filter(|_| part.is_read_part)?),
             (Some(Vote::Void), _) => find_result().map_or(PartStatus::UsedId, PartStatus::Stored),
             (Some(vote), Some(result)) if part.returns_values || vote == Vote::No => {
@@ -300,22 +303,26 @@ impl Views {
             return;
         }
         while let Some((position, evaluation)) = self.views[id].queue.evaluate_next_entry() {
-            self.announce_part(id, position, &evaluation, parts.context);
+            self.announce_part(id, position, evaluation.as_deref(), parts.context);
         }
         self.views[id].is_changed = false;
         self.answer_waiters(id, parts);
     }
 
-    /// Sends the vote and the report of the entry at `position`, as far as they are new.
+    /// Sends the vote and the report of the entry at `position`, as far as they are new. Without an `evaluation`, its origin
+    /// needs only the vote.
     fn announce_part(
         &mut self,
         id: ViewId,
         position: ViewPosition,
-        evaluation: &EntryEvaluation,
+        evaluation: Option<&EntryEvaluation>,
         context: &mut NodeContext,
     ) {
         let view = &mut self.views[id];
-        let Some(stage) = view.find_stage(position, evaluation) else { return };
+        let stage = evaluation.map_or(Some(ReportStage::Complete), |evaluation| {
+            view.find_stage(position, evaluation)
+        });
+        let Some(stage) = stage else { return };
         let part = view.get_part_mut(position);
         let previous_stage = part.stage;
         if stage <= previous_stage {
@@ -330,9 +337,11 @@ impl Views {
             context
                 .send_transaction_message(attempt.origin_node, &TransactionMessage::Report(report));
         }
-        if let (Some(part), Some(vote), ReportStage::Nothing) =
-            (&entry.data, evaluation.vote, previous_stage)
-        {
+        if let (Some(part), Some(vote), ReportStage::Nothing) = (
+            &entry.data,
+            evaluation.map_or(entry.vote, |evaluation| evaluation.vote),
+            previous_stage,
+        ) {
             let part_index = part.index;
             send_to_all(
                 &part.targets,
@@ -353,7 +362,7 @@ impl Views {
                 let part = self.views[id].get_part_mut(position);
                 (part.targets, part.stage) = (targets, ReportStage::Nothing);
                 let evaluation = self.views[id].queue.compute_evaluation(position);
-                self.announce_part(id, position, &evaluation, parts.context);
+                self.announce_part(id, position, Some(&evaluation), parts.context);
             }
         }
     }

@@ -1,0 +1,83 @@
+//! A copy of a key's state that needs no allocation for a counter.
+
+use bytes::Bytes;
+
+use crate::records::KeyRecord;
+use crate::{Lifetime, ReadResult};
+
+/// It exceeds the size of the longest counter.
+const MAX_INLINE_SIZE: usize = 23;
+
+#[derive(Clone, Debug)]
+enum StateValue {
+    Absent,
+    Inline { size: u8, bytes: [u8; MAX_INLINE_SIZE] },
+    Shared(Bytes),
+}
+
+/// The content of a [`ReadResult`].
+#[derive(Clone, Debug)]
+pub(crate) struct KeyState {
+    value: StateValue,
+    pub version: u64,
+    pub lifetime: Lifetime,
+}
+
+impl KeyState {
+    #[inline]
+    pub fn as_record(&self) -> KeyRecord<'_> {
+        let value = match &self.value {
+            StateValue::Absent => None,
+            StateValue::Inline { size, bytes } => Some(&bytes[..usize::from(*size)]),
+            StateValue::Shared(bytes) => Some(&bytes[..]),
+        };
+        KeyRecord { lifetime: self.lifetime, ..KeyRecord::new(0, self.version, value) }
+    }
+}
+
+impl PartialEq for KeyState {
+    fn eq(&self, other: &Self) -> bool {
+        (self.version, self.lifetime) == (other.version, other.lifetime)
+            && self.as_record().value == other.as_record().value
+    }
+}
+
+impl From<KeyRecord<'_>> for KeyState {
+    #[inline]
+    fn from(KeyRecord { value, version, lifetime, .. }: KeyRecord) -> Self {
+        let value = match value {
+            None => StateValue::Absent,
+            Some(value) if value.len() <= MAX_INLINE_SIZE => {
+                let mut bytes = [0; MAX_INLINE_SIZE];
+                bytes[..value.len()].copy_from_slice(value);
+                StateValue::Inline { size: value.len() as u8, bytes }
+            }
+            Some(value) => StateValue::Shared(Bytes::copy_from_slice(value)),
+        };
+        Self { value, version, lifetime }
+    }
+}
+
+impl From<&ReadResult> for KeyState {
+    fn from(state: &ReadResult) -> Self {
+        match state.value.as_ref().filter(|value| value.len() > MAX_INLINE_SIZE) {
+            Some(value) => Self {
+                value: StateValue::Shared(value.clone()),
+                version: state.version,
+                lifetime: state.lifetime,
+            },
+            None => KeyRecord::from(state).into(),
+        }
+    }
+}
+
+impl From<KeyState> for ReadResult {
+    fn from(state: KeyState) -> Self {
+        match state.value {
+            StateValue::Shared(value) => {
+                Self { value: Some(value), version: state.version, lifetime: state.lifetime }
+            }
+            StateValue::Absent | StateValue::Inline { .. } => state.as_record().into(),
+        }
+    }
+}
