@@ -1,7 +1,7 @@
 //! What this node has heard about each attempt, for all its views together.
 //!
-//! A view holds an attempt until the outcome is known, and a coordinator's view until it is forgotten. So most attempts
-//! leave the table while they are still in the cache.
+//! A view holds an attempt until the outcome is known, and a coordinator's view until it is forgotten. Votes arrive within
+//! milliseconds, so the undecided attempts have a table of their own, which stays in the cache.
 
 use std::collections::hash_map::Entry;
 
@@ -67,6 +67,8 @@ pub(super) struct AttemptState {
     pub next_inquiry_us: u64,
     /// The rounds of inquiries so far.
     pub inquiry_count: u32,
+    /// Whether [`AttemptTable::take_waiting_views`] has returned all `holders`.
+    is_reported: bool,
 }
 
 impl AttemptState {
@@ -100,28 +102,36 @@ impl AttemptState {
         }
     }
 
+    /// Returns whether a holder does not know the outcome.
+    pub fn has_waiting_holder(&self) -> bool {
+        self.holders.iter().any(|holder| holder.position.is_some())
+    }
+
     /// Notes that `holder` has one of `part_count` parts.
     pub fn add_holder(&mut self, holder: Holder, part_count: u8, now_us: u64) {
         if std::mem::replace(&mut self.part_count, part_count) == 0 {
             self.executed_at_us = now_us;
         }
         self.holders.push(holder);
+        self.is_reported = false;
     }
 }
 
 #[derive(Debug, Default)]
 pub(super) struct AttemptTable {
     states: FxHashMap<Attempt, AttemptState>,
+    /// The attempts that have stayed after [`Self::finish_voting`]. None is in `states` too.
+    decided_states: FxHashMap<Attempt, AttemptState>,
     next_sweep_us: u64,
 }
 
 impl AttemptTable {
     pub fn get_count(&self) -> usize {
-        self.states.len()
+        self.states.len() + self.decided_states.len()
     }
 
     pub fn find_mut(&mut self, attempt: Attempt) -> Option<&mut AttemptState> {
-        self.states.get_mut(&attempt)
+        self.states.get_mut(&attempt).or_else(|| self.decided_states.get_mut(&attempt))
     }
 
     /// Returns the state of `attempt`, of which a view has a part.
@@ -130,31 +140,56 @@ impl AttemptTable {
     }
 
     pub fn get_or_insert(&mut self, attempt: Attempt, now_us: u64) -> &mut AttemptState {
-        (self.states.entry(attempt))
-            .or_insert_with(|| AttemptState { used_at_us: now_us, ..Default::default() })
+        match self.states.entry(attempt) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => (self.decided_states.get_mut(&attempt)).unwrap_or_else(|| {
+                entry.insert(AttemptState { used_at_us: now_us, ..Default::default() })
+            }),
+        }
     }
 
     /// Notes that all holders of `attempt` know its `outcome`.
     pub fn finish_voting(&mut self, attempt: Attempt, outcome: AttemptOutcome) {
-        let Entry::Occupied(mut entry) = self.states.entry(attempt) else { return };
-        let holders = &mut entry.get_mut().holders;
-        let had_holders = !holders.is_empty();
-        holders.retain(|holder| holder.is_coordinator);
-        holders.iter_mut().for_each(|holder| holder.position = None);
+        let state = self.states.remove(&attempt).or_else(|| self.decided_states.remove(&attempt));
+        let Some(mut state) = state else { return };
+        let had_holders = !state.holders.is_empty();
+        state.holders.retain(|holder| holder.is_coordinator);
+        state.holders.iter_mut().for_each(|holder| holder.position = None);
         // A void attempt is decided without the votes of this node's other parts, which may be yet to execute.
-        if had_holders && holders.is_empty() && outcome != AttemptOutcome::Void {
-            entry.remove();
+        if !had_holders || !state.holders.is_empty() || outcome == AttemptOutcome::Void {
+            self.decided_states.insert(attempt, state);
         }
     }
 
     /// Notes that `view` has finished its part of `attempt`.
     pub fn remove_holder(&mut self, attempt: Attempt, view: ViewId) {
-        if let Entry::Occupied(mut entry) = self.states.entry(attempt) {
-            entry.get_mut().holders.retain(|holder| holder.view != view);
-            if entry.get().holders.is_empty() {
-                entry.remove();
+        for states in [&mut self.decided_states, &mut self.states] {
+            if let Entry::Occupied(mut entry) = states.entry(attempt) {
+                entry.get_mut().holders.retain(|holder| holder.view != view);
+                if entry.get().holders.is_empty() {
+                    entry.remove();
+                }
+                return;
             }
         }
+    }
+
+    /// Returns the views with an undecided part of an attempt that was first executed by `executed_by_us`, once for each part.
+    pub fn take_waiting_views(&mut self, executed_by_us: u64) -> Vec<ViewId> {
+        let mut views = Vec::new();
+        for state in self.states.values_mut() {
+            if state.executed_at_us <= executed_by_us
+                && !std::mem::replace(&mut state.is_reported, true)
+            {
+                views.extend(
+                    state
+                        .holders
+                        .iter()
+                        .filter_map(|holder| holder.position.and(Some(holder.view))),
+                );
+            }
+        }
+        views
     }
 
     /// Notes that `view` has ended with its epoch. The votes, or the `outcome` that it knew, stay for the view of the next one.
@@ -180,9 +215,11 @@ impl AttemptTable {
             return;
         }
         self.next_sweep_us = now_us + SWEEP_INTERVAL_US;
-        self.states.retain(|_, state| {
-            !state.holders.is_empty() || now_us < state.used_at_us + UNUSED_LIFETIME_US
-        });
-        self.states.shrink_to(4 * self.states.len());
+        for states in [&mut self.states, &mut self.decided_states] {
+            states.retain(|_, state| {
+                !state.holders.is_empty() || now_us < state.used_at_us + UNUSED_LIFETIME_US
+            });
+            states.shrink_to(4 * states.len());
+        }
     }
 }

@@ -259,6 +259,9 @@ impl Views {
     ) {
         let Some(state) = self.attempts.find_mut(attempt) else { return };
         update(state);
+        if !state.has_waiting_holder() {
+            return;
+        }
         let knowledge = state.get_knowledge();
         if knowledge == AttemptKnowledge::Undecided {
             return;
