@@ -64,7 +64,7 @@ pub use store::{
     prefetch_accesses,
 };
 pub use transaction::{
-    Attempt, AttemptOutcome, MAX_PART_RESULT_BYTES, MAX_READ_OPERATION_COUNT,
+    Attempt, AttemptOutcome, EncodedAttempt, MAX_PART_RESULT_BYTES, MAX_READ_OPERATION_COUNT,
     MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT,
     MAX_TRANSACTION_RESULT_BYTES, OperationResult, Part, PartAnswer, PartOperation, Settle,
     Transaction, TransactionOperation, TransactionResult, TransactionStatus,

@@ -8,7 +8,7 @@ use crate::Operation;
 use crate::codec::{Reader, Writer};
 
 /// The bytes of an [`Attempt`], which sort as the attempts do.
-pub(crate) type EncodedAttempt = [u8; 24];
+pub type EncodedAttempt = [u8; 24];
 
 /// The unique name of one try of a transaction, and its position in the order of all transactions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,7 +24,9 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub(crate) fn encode(self) -> EncodedAttempt {
+    /// Returns the stored and transmitted form.
+    #[inline]
+    pub fn encode(self) -> EncodedAttempt {
         let mut bytes = EncodedAttempt::default();
         let mut output = &mut bytes[..];
         output.write_slice(&self.stamp.0.to_be_bytes());
@@ -34,6 +36,13 @@ impl Attempt {
         bytes
     }
 
+    /// Reverses [`Self::encode`].
+    #[inline]
+    pub fn decode(bytes: &EncodedAttempt) -> Self {
+        Self::read(&mut Reader(bytes)).expect("any 24 bytes are an attempt")
+    }
+
+    #[inline]
     pub(crate) fn read(reader: &mut Reader) -> Option<Self> {
         Some(Self {
             stamp: Timestamp(u64::from_be_bytes(reader.read_array()?)),

@@ -15,8 +15,7 @@ use crate::{Command, InvalidCommand, Operation, validate_key};
 pub use answer::{
     MAX_TRANSACTION_RESULT_BYTES, OperationResult, PartAnswer, TransactionResult, TransactionStatus,
 };
-pub(crate) use commands::EncodedAttempt;
-pub use commands::{Attempt, AttemptOutcome, Part, PartOperation, Settle};
+pub use commands::{Attempt, AttemptOutcome, EncodedAttempt, Part, PartOperation, Settle};
 pub use results::MAX_PART_RESULT_BYTES;
 pub(crate) use results::PartResultWriter;
 

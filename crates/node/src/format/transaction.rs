@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use epochkv_consensus::{NodeId, Timestamp};
-use epochkv_kv::{Attempt, AttemptOutcome, AttemptStatus, Part, Vote, WriteResult};
+use epochkv_kv::{Attempt, AttemptOutcome, AttemptStatus, EncodedAttempt, Part, Vote, WriteResult};
 use serde::{Deserialize, Serialize};
 
 use super::relay::RelayPath;
@@ -18,14 +18,12 @@ pub(crate) const MAX_LEAD_US: u32 = 1_000_000;
 pub(crate) struct TransactionBatch {
     pub source: NodeId,
     pub path: RelayPath,
-    /// A sequence of encoded [`TransactionMessage`] values.
+    /// A sequence of encoded [`TransactionMessage`] and [`PartNotice`] values.
     pub messages: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum TransactionMessage {
-    /// To the replicas of the other keys. `part_index` is the position of the part's key among the sorted keys.
-    Vote { attempt: Attempt, part_index: u8, vote: Vote },
     /// To the origin. Several replicas may report the same part.
     Report(PartReport),
     /// Asks a replica of `key` about its part of `attempt`.
@@ -34,8 +32,6 @@ pub(crate) enum TransactionMessage {
     Status { attempt: Attempt, part_index: u8, key: Bytes, status: AttemptStatus },
     /// From a coordinator that has heard `Missing`: propose a fence at `attempt` on `key`.
     Fence { attempt: Attempt, key: Bytes },
-    /// To the replicas of the other keys: the part's key has logged `outcome`, and so will never ask for it.
-    Logged { attempt: Attempt, part_index: u8, outcome: AttemptOutcome },
     /// From the origin to a proposer, exactly once for each part.
     Submit(PartSubmission),
     /// To the origin: the part will never be proposed.
@@ -48,6 +44,63 @@ pub(crate) enum TransactionMessage {
     Proposers { key: Bytes, nodes: Vec<NodeId> },
     /// To the origin: a closing has probably dropped the part on `key`. That is no vote.
     Dropped { attempt: Attempt, key: Bytes },
+}
+
+/// What a [`PartNotice`] says about its part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PartFact {
+    Voted(Vote),
+    /// The part's key has logged the outcome, and so will never ask for it.
+    Logged(AttemptOutcome),
+}
+
+/// A message to the replicas of the other keys. Their count is quadratic in the keys, so it has a fixed size:
+///
+/// ```text
+/// FIRST_NOTICE_TAG + index in PART_FACTS | part_index | attempt
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PartNotice {
+    pub attempt: Attempt,
+    /// The position of the part's key among the sorted keys.
+    pub part_index: u8,
+    pub fact: PartFact,
+}
+
+/// The first byte of every [`TransactionMessage`] is lower.
+const FIRST_NOTICE_TAG: u8 = 0x80;
+const NOTICE_SIZE: usize = 2 + size_of::<EncodedAttempt>();
+const PART_FACTS: [PartFact; 6] = [
+    PartFact::Voted(Vote::Yes),
+    PartFact::Voted(Vote::No),
+    PartFact::Voted(Vote::Void),
+    PartFact::Logged(AttemptOutcome::Applied),
+    PartFact::Logged(AttemptOutcome::Aborted),
+    PartFact::Logged(AttemptOutcome::Void),
+];
+
+impl PartNotice {
+    pub fn from_vote(attempt: Attempt, part_index: u8, vote: Vote) -> Self {
+        Self { attempt, part_index, fact: PartFact::Voted(vote) }
+    }
+
+    pub fn encode(self) -> [u8; NOTICE_SIZE] {
+        let index = PART_FACTS.iter().position(|&fact| fact == self.fact);
+        let mut bytes = [self.part_index; NOTICE_SIZE];
+        bytes[0] = FIRST_NOTICE_TAG + index.expect("PART_FACTS lists every fact") as u8;
+        bytes[2..].copy_from_slice(&self.attempt.encode());
+        bytes
+    }
+
+    /// Removes the first message from `input`, if that is a notice.
+    #[inline]
+    pub fn decode_next(input: &mut &[u8]) -> Option<Self> {
+        let (&[tag, part_index, ref attempt @ ..], rest) =
+            input.split_first_chunk::<NOTICE_SIZE>()?;
+        let fact = *PART_FACTS.get(usize::from(tag.checked_sub(FIRST_NOTICE_TAG)?))?;
+        *input = rest;
+        Some(Self { attempt: Attempt::decode(attempt), part_index, fact })
+    }
 }
 
 /// A part on the way to its proposer.

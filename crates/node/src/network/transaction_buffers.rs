@@ -4,7 +4,7 @@ use epochkv_consensus::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::encoding::encode_into;
-use crate::format::TransactionMessage;
+use crate::format::{PartNotice, TransactionMessage};
 
 /// The capacity with which a buffer starts. It saves the reallocations of a usual flush.
 const INITIAL_BUFFER_BYTES: usize = 1_024;
@@ -12,8 +12,6 @@ const INITIAL_BUFFER_BYTES: usize = 1_024;
 #[derive(Debug, Default)]
 pub(crate) struct TransactionBuffers {
     buffers: FxHashMap<NodeId, Vec<u8>>,
-    /// The last message of [`Self::push_to_all`].
-    encoded: Vec<u8>,
 }
 
 fn create_buffer() -> Vec<u8> {
@@ -25,12 +23,10 @@ impl TransactionBuffers {
         encode_into(message, self.buffers.entry(target).or_insert_with(create_buffer));
     }
 
-    /// Encodes `message` once for all `targets`.
-    pub fn push_to_all(&mut self, targets: &[NodeId], message: &TransactionMessage) {
-        self.encoded.clear();
-        encode_into(message, &mut self.encoded);
+    pub fn push_notice(&mut self, targets: &[NodeId], notice: PartNotice) {
+        let bytes = notice.encode();
         for &target in targets {
-            self.buffers.entry(target).or_insert_with(create_buffer).extend(&self.encoded);
+            self.buffers.entry(target).or_insert_with(create_buffer).extend_from_slice(&bytes);
         }
     }
 

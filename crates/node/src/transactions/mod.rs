@@ -26,7 +26,7 @@ use self::proposer_queries::ProposerQueries;
 pub(crate) use self::views::Views;
 use crate::context::NodeContext;
 use crate::encoding::decode_next;
-use crate::format::{TransactionBatch, TransactionMessage};
+use crate::format::{PartFact, PartNotice, TransactionBatch, TransactionMessage};
 use crate::range::RangeTable;
 use crate::requests::RequestRouter;
 
@@ -68,7 +68,15 @@ impl Transactions {
         parts: &mut NodeParts,
     ) -> postcard::Result<()> {
         while !messages.is_empty() {
-            self.handle_message(source, decode_next(&mut messages)?, parts);
+            match PartNotice::decode_next(&mut messages) {
+                Some(PartNotice { attempt, part_index, fact: PartFact::Voted(vote) }) => {
+                    self.views.handle_vote(attempt, part_index, vote, parts.context.get_time_us())
+                }
+                Some(PartNotice { attempt, part_index, fact: PartFact::Logged(outcome) }) => {
+                    self.views.handle_logged_outcome(attempt, part_index, outcome)
+                }
+                None => self.handle_message(source, decode_next(&mut messages)?, parts),
+            }
         }
         Ok(())
     }
@@ -99,12 +107,6 @@ impl Transactions {
             }
             TransactionMessage::Dropped { attempt, key } => {
                 self.origin.handle_lost_part(attempt, &key, parts)
-            }
-            TransactionMessage::Vote { attempt, part_index, vote } => {
-                self.views.handle_vote(attempt, part_index, vote, parts.context.get_time_us())
-            }
-            TransactionMessage::Logged { attempt, part_index, outcome } => {
-                self.views.handle_logged_outcome(attempt, part_index, outcome)
             }
             TransactionMessage::Inquiry { attempt, part_index, key } => {
                 if source == attempt.origin_node {

@@ -85,8 +85,11 @@ impl AttemptState {
     }
 
     pub fn record_outcome(&mut self, outcome: AttemptOutcome) {
-        let earlier_outcome = self.get_knowledge().find_outcome();
-        debug_assert_eq!(earlier_outcome.unwrap_or(outcome), outcome, "there are two outcomes");
+        debug_assert_eq!(
+            self.get_knowledge().find_outcome().unwrap_or(outcome),
+            outcome,
+            "there are two outcomes"
+        );
         self.outcome = Some(outcome);
     }
 
@@ -102,9 +105,12 @@ impl AttemptState {
         }
     }
 
-    /// Returns whether a holder does not know the outcome.
-    pub fn has_waiting_holder(&self) -> bool {
-        self.holders.iter().any(|holder| holder.position.is_some())
+    /// Returns whether more may be known than a holder knows.
+    pub fn has_news(&self) -> bool {
+        let is_informative = self.outcome.is_some()
+            || self.failed_parts.0 != 0
+            || self.voted_parts.0.trailing_ones() >= self.part_count.into();
+        is_informative && self.holders.iter().any(|holder| holder.position.is_some())
     }
 
     /// Notes that `holder` has one of `part_count` parts.

@@ -10,7 +10,7 @@ use super::key_view::QueuedPart;
 use super::receivers::{NodeList, find_members};
 use super::settlement::{is_serving, submit_settle};
 use super::{ViewId, Views};
-use crate::format::TransactionMessage;
+use crate::format::{PartNotice, TransactionMessage};
 use crate::transactions::NodeParts;
 use crate::transactions::inquiry_budget::InquiryBudget;
 
@@ -162,8 +162,8 @@ impl Views {
             }
             let entry = view.queue.get_entry(position);
             if let (Some(vote), None) = (entry.vote, entry.entry.get_logged_outcome()) {
-                let message = TransactionMessage::Vote { attempt, part_index, vote };
-                return parts.context.send_transaction_message(asker, &message);
+                let notice = PartNotice::from_vote(attempt, part_index, vote);
+                return parts.context.transaction_buffers.push_notice(&[asker], notice);
             }
         }
         let Some(store) = range.data.durable.state.find_store() else { return };
@@ -248,9 +248,7 @@ impl Views {
         );
         targets.sort_unstable();
         targets.dedup();
-        let message = TransactionMessage::Vote { attempt, part_index, vote: Vote::Void };
-        targets
-            .into_iter()
-            .for_each(|target| parts.context.send_transaction_message(target, &message));
+        let notice = PartNotice::from_vote(attempt, part_index, Vote::Void);
+        parts.context.transaction_buffers.push_notice(&targets, notice);
     }
 }

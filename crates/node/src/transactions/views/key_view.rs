@@ -16,7 +16,7 @@ use super::settlement::{RetainedPart, Schedule};
 use super::waiters::Waiter;
 use super::{ViewId, Views};
 use crate::context::NodeContext;
-use crate::format::{PartId, PartReport, PartStatus, TransactionMessage};
+use crate::format::{PartFact, PartId, PartNotice, PartReport, PartStatus, TransactionMessage};
 use crate::transactions::NodeParts;
 
 /// The most undecided parts that one visit handles, so that a tick does not grow with the backlog of a key.
@@ -199,10 +199,6 @@ impl KeyView {
     }
 }
 
-fn send_to_all(targets: &NodeList, message: &TransactionMessage, context: &mut NodeContext) {
-    context.transaction_buffers.push_to_all(targets, message);
-}
-
 impl Views {
     pub(super) fn mark_changed(&mut self, id: ViewId) {
         if !std::mem::replace(&mut self.views[id].is_changed, true) {
@@ -259,13 +255,14 @@ impl Views {
     ) {
         let Some(state) = self.attempts.find_mut(attempt) else { return };
         update(state);
-        if !state.has_waiting_holder() {
-            return;
+        if state.has_news() {
+            self.notify_holders(attempt);
         }
+    }
+
+    fn notify_holders(&mut self, attempt: Attempt) {
+        let state = self.attempts.get_mut(attempt);
         let knowledge = state.get_knowledge();
-        if knowledge == AttemptKnowledge::Undecided {
-            return;
-        }
         for holder in &state.holders {
             let view = &mut self.views[holder.view];
             if holder.position.is_some_and(|position| view.queue.set_knowledge(position, knowledge))
@@ -283,8 +280,11 @@ impl Views {
 
     /// Takes the vote of the part `part_index` of `attempt`, which may precede this node's own parts.
     pub fn handle_vote(&mut self, attempt: Attempt, part_index: u8, vote: Vote, now_us: u64) {
-        self.attempts.get_or_insert(attempt, now_us);
-        self.update_attempt(attempt, |state| state.record_vote(part_index, vote));
+        let state = self.attempts.get_or_insert(attempt, now_us);
+        state.record_vote(part_index, vote);
+        if state.has_news() {
+            self.notify_holders(attempt);
+        }
     }
 
     /// Notes that the key of the part `part_index` has logged `outcome`.
@@ -346,11 +346,8 @@ impl Views {
             previous_stage,
         ) {
             let part_index = part.index;
-            send_to_all(
-                &part.targets,
-                &TransactionMessage::Vote { attempt, part_index, vote },
-                context,
-            );
+            let notice = PartNotice::from_vote(attempt, part_index, vote);
+            context.transaction_buffers.push_notice(&part.targets, notice);
             self.update_attempt(attempt, |state| state.record_vote(part_index, vote));
         }
     }
@@ -408,8 +405,8 @@ impl Views {
         let status = PartStatus::Rejected { key_timestamp };
         self.send_report(range, PartReport { attempt, part, status }, parts.context);
         let targets = self.list_targets(range, &header.other_keys, parts);
-        let message = TransactionMessage::Vote { attempt, part_index, vote: Vote::Void };
-        send_to_all(&targets, &message, parts.context);
+        let notice = PartNotice::from_vote(attempt, part_index, Vote::Void);
+        parts.context.transaction_buffers.push_notice(&targets, notice);
     }
 
     /// Follows the log of the view's key, and tells the other keys that this one will not ask them for the `outcomes`.
@@ -430,8 +427,8 @@ impl Views {
             if let Some((_, &QueuedPart { index: part_index, ref targets, .. })) =
                 view.find_voting_part(position)
             {
-                let message = TransactionMessage::Logged { attempt, part_index, outcome };
-                send_to_all(targets, &message, parts.context);
+                let notice = PartNotice { attempt, part_index, fact: PartFact::Logged(outcome) };
+                parts.context.transaction_buffers.push_notice(targets, notice);
                 if view.queue.get_entry(position).knowledge.find_outcome().is_none() {
                     self.handle_logged_outcome(attempt, part_index, outcome);
                 }
