@@ -134,6 +134,12 @@ impl QueueEntry {
         self.outcome
     }
 
+    /// Starts to load the command into the cache.
+    #[inline]
+    pub fn prefetch_payload(&self) {
+        prefetch_value(&*self.payload);
+    }
+
     /// Gives each fresh request ID the record that `find_result` returns for it.
     fn adopt_stored_results<'a>(
         &mut self,
@@ -352,7 +358,7 @@ impl KeyQueue {
         };
         for (index, (number, entry)) in self.entries.iter().enumerate() {
             if let Some((_, later)) = self.entries.get(index + PREFETCH_DISTANCE) {
-                prefetch_value(&*later.payload);
+                later.prefetch_payload();
             }
             let is_shared = shares_id(entry);
             if !is_shared && let Some(part) = entry.find_fresh_part() {

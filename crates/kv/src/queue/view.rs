@@ -14,16 +14,20 @@ use super::bounds::{CounterBounds, find_early_vote};
 use super::evaluator::PartEffect;
 use super::{
     AttemptKnowledge, DrainedEntries, EntryEvaluation, EntryNumber, QueueEntry, QueueEvaluator,
-    Vote, find_part_index,
+    QueueEvent, Vote, find_part_index,
 };
 use crate::evaluation::evaluate_part;
 use crate::key_state::KeyState;
 use crate::payload::{Change, PartOperationView, PayloadView};
 use crate::records::KeyRecord;
-use crate::{Attempt, AttemptOutcome, Lifetime, ReadResult, WriteStatus, parse_counter};
+use crate::{
+    Attempt, AttemptOutcome, Lifetime, ReadResult, WriteStatus, parse_counter, prefetch_value,
+};
 
 /// The evaluations beyond the cursor that each new entry or fact permits to repeat. It keeps the total cost linear.
 const REPETITIONS_PER_INPUT: usize = 4;
+
+const MAX_PREFETCHED_ENTRY_COUNT: usize = 8;
 
 /// The count of entries that have joined a view before one.
 pub type ViewPosition = usize;
@@ -117,7 +121,7 @@ pub struct ViewEntry<Data> {
     after: KeyPosition,
 }
 
-/// A queue with the evaluations of its entries. It must get every [`QueueEvent`](super::QueueEvent) of its key, in order.
+/// A queue with the evaluations of its entries. It must get every [`QueueEvent`] of its key, in order.
 #[derive(Debug)]
 pub struct QueueView<Data> {
     /// The state of the key before the first entry.
@@ -218,6 +222,19 @@ impl<Data> QueueView<Data> {
         self.get_entry(position).after.find_state().map(ReadResult::from)
     }
 
+    /// Starts to load the entries that `event` concerns into the cache, or the first few of them.
+    pub fn prefetch_entries(&self, event: &QueueEvent) {
+        match event {
+            QueueEvent::Joined { .. } => self.entries.back().into_iter().for_each(prefetch_value),
+            QueueEvent::OutcomesLogged(outcomes) => {
+                let entries =
+                    self.entries.iter().take(outcomes.len().min(MAX_PREFETCHED_ENTRY_COUNT));
+                entries.for_each(prefetch_value);
+            }
+            _ => {}
+        }
+    }
+
     /// Appends an entry, and returns its position.
     pub fn push_entry(
         &mut self,
@@ -285,7 +302,7 @@ impl<Data> QueueView<Data> {
         true
     }
 
-    /// Repeats one item of a [`QueueEvent::OutcomesLogged`](super::QueueEvent::OutcomesLogged).
+    /// Repeats one item of a [`QueueEvent::OutcomesLogged`].
     ///
     /// # Panics
     ///

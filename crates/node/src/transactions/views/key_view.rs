@@ -5,9 +5,8 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use epochkv_consensus::RangeId;
 use epochkv_kv::{
-    Attempt, AttemptKnowledge, AttemptOutcome, CommandOutcome, DrainedEntries, EntryEvaluation,
-    EntryNumber, InlineKey, PartHeader, QueueEntry, QueueView, ReadResult, ViewPosition, Vote,
-    WriteResult,
+    Attempt, AttemptOutcome, CommandOutcome, DrainedEntries, EntryEvaluation, EntryNumber,
+    InlineKey, PartHeader, QueueEntry, QueueView, ReadResult, ViewPosition, Vote, WriteResult,
 };
 
 use super::attempts::{AttemptState, Holder};
@@ -416,7 +415,7 @@ impl Views {
         outcomes: &[(Attempt, AttemptOutcome)],
         parts: &mut NodeParts,
     ) {
-        let mut next_position = 0;
+        let mut next_position = self.views[id].queue.get_positions().start;
         for &(attempt, outcome) in outcomes {
             let view = &self.views[id];
             let position = view

@@ -25,9 +25,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use epochkv_consensus::{LogPosition, NodeId, RangeId, Release};
-use epochkv_kv::{Attempt, InlineKey, QueueEvent, ReadResult};
+use epochkv_kv::{Attempt, InlineKey, QueueEvent, ReadResult, prefetch_value};
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use smallvec::SmallVec;
 
 use self::attempts::AttemptTable;
 use self::inquiries::OverduePart;
@@ -43,6 +44,9 @@ use crate::state_events::{UnsettledKey, ViewEvent, ViewInput};
 
 /// The size of a range's queues and retained outcomes from which its keys with queues refuse writes.
 const MAX_UNSETTLED_BYTES: u64 = 64 << 20;
+
+/// The count of events whose views are prefetched together.
+const EVENT_GROUP_SIZE: usize = 16;
 
 /// The index of a [`KeyView`].
 type ViewId = usize;
@@ -96,9 +100,13 @@ impl Views {
         }
         let mut events = std::mem::take(&mut self.event_buffer);
         parts.context.events.get_state_sink().exchange_view_events(&mut events);
-        for event in events.drain(..) {
-            self.accept_event(event, parts);
+        let mut remaining = events.drain(..);
+        while remaining.len() > 0 {
+            let group_size = remaining.len().min(EVENT_GROUP_SIZE);
+            self.prefetch_views(&remaining.as_slice()[..group_size]);
+            remaining.by_ref().take(group_size).for_each(|event| self.accept_event(event, parts));
         }
+        drop(remaining);
         self.event_buffer = events;
         while let Some(id) = self.changed_views.pop() {
             self.update_view(id, parts);
@@ -109,6 +117,20 @@ impl Views {
         {
             parts.context.send_transaction_message(target, &message);
         }
+    }
+
+    /// Loads what `events` will read into the cache, with their cache misses overlapping.
+    fn prefetch_views(&self, events: &[ViewEvent]) {
+        let mut views = SmallVec::<[_; EVENT_GROUP_SIZE]>::new();
+        for ViewEvent { range, input, .. } in events {
+            let ViewInput::Queue { key, event, .. } = input else { continue };
+            if let QueueEvent::Joined { entry, .. } = event {
+                entry.prefetch_payload();
+            }
+            let view = self.find_view(*range, key).map(|id| &self.views[id]);
+            views.extend(view.inspect(|view| prefetch_value(*view)).map(|view| (view, event)));
+        }
+        views.into_iter().for_each(|(view, event)| view.queue.prefetch_entries(event));
     }
 
     /// Returns whether [`Self::advance`] has work.
