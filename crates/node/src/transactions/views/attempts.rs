@@ -67,8 +67,6 @@ pub(super) struct AttemptState {
     pub next_inquiry_us: u64,
     /// The rounds of inquiries so far.
     pub inquiry_count: u32,
-    /// Whether [`AttemptTable::take_waiting_views`] has returned all `holders`.
-    is_reported: bool,
 }
 
 impl AttemptState {
@@ -119,7 +117,6 @@ impl AttemptState {
             self.executed_at_us = now_us;
         }
         self.holders.push(holder);
-        self.is_reported = false;
     }
 }
 
@@ -178,24 +175,6 @@ impl AttemptTable {
                 return;
             }
         }
-    }
-
-    /// Returns the views with an undecided part of an attempt that was first executed by `executed_by_us`, once for each part.
-    pub fn take_waiting_views(&mut self, executed_by_us: u64) -> Vec<ViewId> {
-        let mut views = Vec::new();
-        for state in self.states.values_mut() {
-            if state.executed_at_us <= executed_by_us
-                && !std::mem::replace(&mut state.is_reported, true)
-            {
-                views.extend(
-                    state
-                        .holders
-                        .iter()
-                        .filter_map(|holder| holder.position.and(Some(holder.view))),
-                );
-            }
-        }
-        views
     }
 
     /// Notes that `view` has ended with its epoch. The votes, or the `outcome` that it knew, stay for the view of the next one.

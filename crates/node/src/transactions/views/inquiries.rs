@@ -15,7 +15,7 @@ use crate::transactions::NodeParts;
 use crate::transactions::inquiry_budget::InquiryBudget;
 
 /// The time from the execution of a part to the first inquiry about a missing vote, and from that to the second.
-const INQUIRY_DELAY_US: u64 = 250_000;
+pub(super) const INQUIRY_DELAY_US: u64 = 250_000;
 /// The longest time between two inquiries about one attempt.
 const MAX_INQUIRY_INTERVAL_US: u64 = 1_000_000;
 

@@ -5,7 +5,7 @@ use epochkv_consensus::RangeId;
 use epochkv_kv::{Attempt, AttemptOutcome, Settle, ViewPosition};
 
 use super::attempts::Holder;
-use super::inquiries::find_other_key;
+use super::inquiries::{INQUIRY_DELAY_US, find_other_key};
 use super::key_view::QueuedPart;
 use super::{ViewId, Views};
 use crate::range::KeyStall;
@@ -89,6 +89,7 @@ impl Views {
     }
 
     pub(super) fn schedule_new_entry(&mut self, id: ViewId, now_us: u64) {
+        self.schedule_visit(id, now_us + INQUIRY_DELAY_US);
         let view = &mut self.views[id];
         if self.ranges[&view.range].is_coordinator {
             view.schedule.new_entry_count += 1;
@@ -129,12 +130,7 @@ impl Views {
     }
 
     pub(super) fn visit_views(&mut self, pause: &DrainPause, parts: &mut NodeParts) {
-        let now_us = parts.context.get_time_us();
-        // Most parts are decided at once, so their views need no visit, which would load them into the cache again.
-        for id in self.attempts.take_waiting_views(now_us.saturating_sub(VISIT_RESOLUTION_US)) {
-            self.schedule_visit(id, now_us - now_us % VISIT_RESOLUTION_US);
-        }
-        let later_visits = self.visits.split_off(&(now_us + 1));
+        let later_visits = self.visits.split_off(&(parts.context.get_time_us() + 1));
         for (at_us, ids) in std::mem::replace(&mut self.visits, later_visits) {
             for id in ids {
                 let schedule = self.views.get_mut(id).map(|view| &mut view.schedule);
