@@ -58,7 +58,8 @@ struct FeedReport {
 async fn main() -> Result<()> {
     let (arguments, launched_at) = (Arguments::parse(), Instant::now());
     let cluster = ClusterFile::load(&arguments.cluster)?;
-    let create_options = |region| ClientOptions { region, ..ClientOptions::new(cluster.list_endpoints(None)) };
+    let create_options =
+        |region| ClientOptions { region, ..ClientOptions::new(cluster.list_endpoints(None)) };
     let admin = AdminClient::new(create_options(None))?;
     let client = Client::connect(create_options(arguments.region.clone())).await?;
     let start = launched_at + Duration::from_secs(arguments.warmup_s);
@@ -70,7 +71,8 @@ async fn main() -> Result<()> {
         tokio::spawn(read_feed(watch, start, end))
     });
     let idle_watches = Vec::from_iter(idle_watches);
-    let feed = arguments.feed.then(|| tokio::spawn(read_feed(watch_prefix(String::new()), start, end)));
+    let feed =
+        arguments.feed.then(|| tokio::spawn(read_feed(watch_prefix(String::new()), start, end)));
     let regions = BTreeSet::from_iter(cluster.nodes.iter().map(|node| node.region.clone()));
     let mut probes = Vec::new();
     for region in &regions {
@@ -106,8 +108,11 @@ async fn main() -> Result<()> {
 
 /// Returns the CPU time and the resident memory of all nodes.
 async fn read_usage(admin: &AdminClient) -> Result<(u64, u64)> {
-    let usages = try_join_all(admin.get_endpoints().iter().map(|node| node.get_process_usage())).await?;
-    Ok(usages.iter().fold((0, 0), |(cpu_us, bytes), usage| (cpu_us + usage.cpu_time_us, bytes + usage.resident_bytes)))
+    let usages =
+        try_join_all(admin.get_endpoints().iter().map(|node| node.get_process_usage())).await?;
+    Ok(usages.iter().fold((0, 0), |(cpu_us, bytes), usage| {
+        (cpu_us + usage.cpu_time_us, bytes + usage.resident_bytes)
+    }))
 }
 
 /// Reads `watch`, which must have caught up by `start`, and reports on the events from then until `end`.
@@ -115,12 +120,17 @@ async fn read_feed(mut watch: Watch, start: Instant, end: Instant) -> Result<Fee
     let mut report = FeedReport::default();
     while let Ok(update) = timeout_at((end + DRAIN_DURATION).into(), watch.receive_update()).await {
         let (update, now) = (update?, Instant::now());
-        ensure!(update.is_caught_up || now < start, "the watch has not caught up; raise --warmup-s");
+        ensure!(
+            update.is_caught_up || now < start,
+            "the watch has not caught up; raise --warmup-s"
+        );
         if (start..end).contains(&now) {
             report.event_count += update.events.len() as u64;
             report.max_cursor_size = report.max_cursor_size.max(update.cursor.len());
         }
-        for event in update.events.iter().filter(|event| event.key.starts_with(PROBE_PREFIX.as_bytes())) {
+        for event in
+            update.events.iter().filter(|event| event.key.starts_with(PROBE_PREFIX.as_bytes()))
+        {
             report.probe_arrivals.entry(Bytes::copy_from_slice(&event.key)).or_insert(now);
         }
     }
@@ -128,7 +138,11 @@ async fn read_feed(mut watch: Watch, start: Instant, end: Instant) -> Result<Fee
 }
 
 /// Returns each probe's key with the time of its acknowledgement.
-async fn write_probes(client: Client, start: Instant, end: Instant) -> Result<Vec<(Bytes, Instant)>> {
+async fn write_probes(
+    client: Client,
+    start: Instant,
+    end: Instant,
+) -> Result<Vec<(Bytes, Instant)>> {
     let times = std::iter::successors(Some(start), |time| Some(*time + PROBE_INTERVAL));
     let probes = times.take_while(|&time| time < end).map(async |time| {
         sleep_until(time.into()).await;

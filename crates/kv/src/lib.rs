@@ -60,8 +60,8 @@ pub use snapshot::{
 pub use store::{
     ACCESS_GROUP_SIZE, Access, ChangeSelection, ExpiringKey, ExpiryChange, IdFingerprint,
     LostRecords, MAX_COPIED_VALUE_SIZE, MemoryUse, PermanentRequestStats, ScanBudget, Store,
-    StoreChunks, StoreStats, TransactionProgress, compute_id_fingerprint, is_id_in_sets,
-    prefetch_accesses,
+    StoreChunks, StoreStats, TransactionProgress, WatchClock, compute_id_fingerprint,
+    is_id_in_sets, prefetch_accesses,
 };
 pub use transaction::{
     Attempt, AttemptOutcome, EncodedAttempt, MAX_PART_RESULT_BYTES, MAX_READ_OPERATION_COUNT,

@@ -22,6 +22,8 @@ const TIMED_COMMAND_KIND: u8 = 2;
 const EXPIRY_KIND: u8 = 3;
 /// The first byte of a payload since cluster version 4: like [`TIMED_COMMAND_KIND`], for [`CommandTime::with_first_use`].
 const FIRST_USE_COMMAND_KIND: u8 = 4;
+/// The first byte of a payload since cluster version 5: a new offset of the [`epochkv_kv::WatchClock`].
+const WATCH_OFFSET_KIND: u8 = 5;
 
 /// Up to this size, the copy of an encoded command costs less than an allocation of its own and one for its first clone.
 const MAX_COPIED_COMMAND_SIZE: usize = 512;
@@ -154,6 +156,13 @@ pub(crate) fn encode_horizon(horizon_s: u32, change: Option<ExpiryChange>) -> By
     payload.into()
 }
 
+/// Since cluster version 5.
+pub(crate) fn encode_watch_offset(offset_s: u32) -> Bytes {
+    let mut payload = Vec::new();
+    encode_into(&(WATCH_OFFSET_KIND, offset_s), &mut payload);
+    payload.into()
+}
+
 /// Returns the encoded command, unless `instance` only advances the horizon.
 pub(crate) fn find_command(instance: &Instance) -> Option<&[u8]> {
     match &instance.proposal.payload[..] {
@@ -229,6 +238,11 @@ impl StateMachine {
                 let (horizon_s, change) = decode_exact(expiry).map_err(PayloadError::Horizon)?;
                 store.request_expiry_change(change, horizon_s);
                 self.horizon_s = self.horizon_s.max(horizon_s);
+                Outcome::Absent
+            }
+            (Some((&WATCH_OFFSET_KIND, offset)), Contents::Keys(store)) => {
+                let offset_s = decode_exact(offset).map_err(PayloadError::Horizon)?;
+                store.raise_watch_offset(self.horizon_s, offset_s);
                 Outcome::Absent
             }
             (Some((&HORIZON_KIND, horizon)), _) => {

@@ -91,6 +91,11 @@ impl Store {
                     self.restore_progress =
                         progress.ok_or(DecodeError::Malformed("restore progress"))?;
                 }
+                section_tags::WATCH_CLOCK => {
+                    let clock =
+                        reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
+                    self.watch_clock = clock.ok_or(DecodeError::Malformed("watch clock"))?;
+                }
                 _ => {
                     let mut tables = self.list_tables_mut().into_iter();
                     let table = tables
@@ -128,6 +133,10 @@ impl Store {
         if let Some(progress) = self.encode_restore_progress() {
             chunk.push(section_tags::RESTORE_PROGRESS);
             chunk.write_sized(&progress);
+        }
+        if let Some(steps) = self.watch_clock.encode_steps() {
+            chunk.push(section_tags::WATCH_CLOCK);
+            chunk.write_sized(&steps);
         }
     }
 

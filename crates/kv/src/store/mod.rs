@@ -23,6 +23,7 @@ mod snapshot_queries;
 mod table;
 #[cfg(test)]
 mod table_tests;
+mod watch_clock;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,7 @@ pub use request_table::PermanentRequestStats;
 use request_table::RequestTable;
 pub use retention::ExpiryChange;
 use table::StoreTable;
+pub use watch_clock::WatchClock;
 
 /// A larger value has a page of its own, which a read shares without a copy.
 pub const MAX_COPIED_VALUE_SIZE: usize = crate::packed_map::PAGE_SIZE;
@@ -91,6 +93,7 @@ pub struct Store {
     read_timestamps: ReadTimestampTable,
     progress: TransactionProgress,
     restore_progress: RestoreProgress,
+    watch_clock: WatchClock,
     /// `None` unless the store comes from a damaged snapshot.
     lost_records: Option<Box<LostRecords>>,
 }
@@ -233,6 +236,7 @@ impl Store {
                 read_timestamps: read_timestamps.next()?,
                 progress: self.progress,
                 restore_progress: self.restore_progress,
+                watch_clock: self.watch_clock.clone(),
                 lost_records: self.lost_records.clone(),
             })
         };
@@ -278,6 +282,7 @@ impl Store {
         self.list_tables().iter().for_each(|table| table.hash_state(floor_s, &mut hasher));
         hasher.update(&self.encode_transaction_fields().unwrap_or_default());
         hasher.update(&self.encode_restore_progress().unwrap_or_default());
+        hasher.update(&self.watch_clock.encode_steps().unwrap_or_default());
         hasher.digest128()
     }
 }

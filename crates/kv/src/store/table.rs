@@ -80,4 +80,6 @@ pub(super) mod section_tags {
     /// It follows the fields.
     pub const RESTORE_PROGRESS: u8 = 9;
     pub const READ_TIMESTAMPS: u8 = 10;
+    /// It follows the fields.
+    pub const WATCH_CLOCK: u8 = 12;
 }

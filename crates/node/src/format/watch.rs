@@ -15,7 +15,8 @@ const DELETION_SIZE: u32 = u32::MAX;
 /// What a watcher may lack of some keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct WatchPosition {
-    /// It has every change with a lower stamp, or a later state of that key.
+    /// It has every change with an earlier stamp, or a later state of that key. It is a time of the range's
+    /// [`epochkv_kv::WatchClock`].
     pub since_s: u32,
     /// It also lacks the keys that were present at its start.
     pub needs_listing: bool,

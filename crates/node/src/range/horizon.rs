@@ -14,7 +14,9 @@ use super::successors::Intent;
 use crate::Request;
 use crate::context::NodeContext;
 use crate::format::Transition;
-use crate::state_machine::{HORIZON_REQUEST_NUMBER, encode_horizon, encode_write};
+use crate::state_machine::{
+    HORIZON_REQUEST_NUMBER, encode_horizon, encode_watch_offset, encode_write,
+};
 
 /// The expiry time needs no realignment if it is this near to a time that the settled clocks have shown. It is below
 /// the lifetime of generated request IDs.
@@ -29,6 +31,8 @@ const RETENTION_SWITCH_INTERVAL_US: u64 = 1_000_000;
 const MAX_TRACE_CLOCK_ERROR_S: u32 = 120;
 /// The shortest time between two horizons that watches request.
 const MIN_REQUESTED_INTERVAL_US: u64 = 1_500_000;
+/// How far the watch clock of a watched range may fall behind Unix time.
+const MAX_WATCH_CLOCK_LAG_S: u32 = 4;
 
 /// The timers of the horizon.
 #[derive(Debug, Default)]
@@ -38,6 +42,8 @@ pub(crate) struct HorizonState {
     offset_ms: Option<i64>,
     next_proposal_us: u64,
     proposed_at_us: u64,
+    /// A watch has asked for the next horizon. That needs cluster version 5.
+    is_requested: bool,
     next_switch_us: u64,
     next_trace_us: u64,
     has_reported_future: bool,
@@ -163,7 +169,7 @@ impl Range {
     /// Makes a later horizon due soon, also in an idle range. It has an effect only at the coordinator.
     pub fn request_horizon(&mut self) {
         let horizon = &mut self.data.volatile.coordination.horizon;
-        horizon.has_new_writes = true;
+        (horizon.has_new_writes, horizon.is_requested) = (true, true);
         horizon.next_proposal_us =
             horizon.next_proposal_us.min(horizon.proposed_at_us + MIN_REQUESTED_INTERVAL_US);
     }
@@ -196,7 +202,17 @@ impl Range {
         horizon.next_proposal_us = context.get_time_us() + interval_us;
         horizon.proposed_at_us = context.get_time_us();
         horizon.has_new_writes = false;
-        if horizon_s > state.horizon_s || change.is_some() || must_confirm {
+        let is_due = horizon_s > state.horizon_s || change.is_some() || must_confirm;
+        if std::mem::take(&mut horizon.is_requested)
+            && let Some(now_s) = context.get_wall_clock().get_trusted_s(context.get_time_us())
+            && let offset_s = now_s.saturating_sub(horizon_s)
+            && offset_s.saturating_sub(store.get_watch_clock().get_offset_s())
+                > MAX_WATCH_CLOCK_LAG_S
+        {
+            context.count_event("watch_offset_raised");
+            self.submit_payload(HORIZON_REQUEST_NUMBER, 0, encode_watch_offset(offset_s), context);
+        }
+        if is_due {
             let payload = encode_horizon(horizon_s, change);
             self.submit_payload(HORIZON_REQUEST_NUMBER, 0, payload, context);
         }

@@ -22,6 +22,11 @@ impl Mirror {
         self.states.get(key.as_bytes()).map(|(version, value)| (*version, value.is_some()))
     }
 
+    /// Returns the size of the cursor.
+    pub fn get_cursor_size(&self) -> usize {
+        self.cursor.as_ref().map_or(0, Bytes::len)
+    }
+
     /// Returns the count of present keys.
     pub fn get_key_count(&self) -> usize {
         self.states.values().filter(|(_, value)| value.is_some()).count()

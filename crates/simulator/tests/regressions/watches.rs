@@ -297,3 +297,27 @@ fn paused_watcher_falls_behind_and_then_gets_every_key() {
     scenario.settings.max_watch_buffer_bytes = 200_000;
     assert_eq!(run_passing_scenario(scenario).load_counters.get_count("watch_fell_behind"), 1);
 }
+
+#[test]
+fn cursor_is_small_although_each_range_has_skipped_another_idle_time() {
+    let keys = Vec::from_iter((1..8).map(|index| format!("a/{index:03}").into()));
+    let script = [
+        send_command(START_MS, 1, ConfigCommand::Split { keys, reason: "test".into() }),
+        send_new_keys(5_000, 40_000, 8, 1),
+        inject_fault(330_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 1_000),
+        send_write(353_000, "a/0001", create_put(1)),
+        script_watcher([
+            (340_000, Create("a/")),
+            (340_000, Connect(NodeId(1))),
+            (352_000, Check(|keys| keys.get_cursor_size() < 30)),
+            (352_000, Disconnect),
+            (365_000, Connect(NodeId(2))),
+            (366_000, Check(|keys| keys.get_key_count() == 9)),
+        ]),
+    ];
+    let counters = run_script(LEADER, &script);
+    assert_eq!(
+        (counters.get_count("sim_watch_event"), counters.get_count("watch_offset_raised")),
+        (9, 8)
+    );
+}

@@ -39,8 +39,13 @@ pub(super) fn find_watched_store(id: RangeId, ranges: &RangeTable) -> Option<(&R
 }
 
 /// Returns the lowest stamp of any change that `range` has yet to execute.
-pub(super) fn get_progress_s(range: &Range) -> u32 {
+fn get_floor_s(range: &Range) -> u32 {
     range.replica.get_log().get_header().horizon_floor_s
+}
+
+/// Returns [`get_floor_s`] as the time of a position.
+pub(super) fn get_progress_s(range: &Range, store: &Store) -> u32 {
+    store.get_watch_clock().convert_to_time_s(get_floor_s(range))
 }
 
 impl RangeProgress {
@@ -61,9 +66,7 @@ impl RangeProgress {
             self.covering_s = range.data.durable.state.get_horizon_s().saturating_add(1);
         }
         let interval_us = match self.spanning_count {
-            _ if range.replica.get_log().get_header().horizon_floor_s < self.covering_s => {
-                ACTIVE_HORIZON_INTERVAL_US
-            }
+            _ if get_floor_s(range) < self.covering_s => ACTIVE_HORIZON_INTERVAL_US,
             0 => return false,
             _ => IDLE_HORIZON_INTERVAL_US,
         };
@@ -94,12 +97,14 @@ impl Source {
         let (mut ended_ranges, mut requests) = (Vec::new(), BTreeMap::<NodeId, Vec<_>>::new());
         for (&id, watched) in &mut self.ranges {
             let progress = &mut watched.progress;
-            let range = find_watched_store(id, ranges).map(|(range, _)| range);
-            let Some(range) = range.filter(|range| progress.check_replica(range, context)) else {
+            let replica = find_watched_store(id, ranges);
+            let Some((range, store)) =
+                replica.filter(|(range, _)| progress.check_replica(range, context))
+            else {
                 ended_ranges.push(id);
                 continue;
             };
-            let since_s = get_progress_s(range);
+            let since_s = get_progress_s(range, store);
             if std::mem::replace(&mut progress.reported_s, since_s) < since_s {
                 for subscription in watched.index.iter_ids().map(|id| &self.subscriptions[id]) {
                     if let Some(keys) = subscription.live_keys.clone()

@@ -39,21 +39,24 @@ impl Source {
     ) {
         let subscription = &mut self.subscriptions[id];
         let (feed, keys) = (subscription.feed, subscription.keys.clone());
-        let Some((range, _)) = find_watched_store(subscription.range, ranges) else {
+        let Some((range, store)) = find_watched_store(subscription.range, ranges) else {
             return self.end_subscription(id, ranges);
         };
-        let position = requested
-            .unwrap_or(WatchPosition { since_s: get_progress_s(range), needs_listing: true });
+        let position = requested.unwrap_or(WatchPosition {
+            since_s: get_progress_s(range, store),
+            needs_listing: true,
+        });
+        let stamp_s = store.get_watch_clock().convert_to_horizon_s(position.since_s);
         // The replica that gave the position had counted this voter's horizon, or that of an earlier epoch.
-        if position.since_s > range.data.durable.state.horizon_s {
+        if stamp_s > range.data.durable.state.horizon_s {
             self.sessions.push_item(feed, FeedItem::Unreached(subscription.range));
             self.remove_subscription(id, ranges);
             return;
         }
         let selection = ChangeSelection {
-            values_since_s: if position.needs_listing { 0 } else { position.since_s },
+            values_since_s: if position.needs_listing { 0 } else { stamp_s },
             // A watcher without a position has no key to delete.
-            tombstones_since_s: requested.map(|position| position.since_s),
+            tombstones_since_s: requested.and(Some(stamp_s)),
         };
         let since_s = position.since_s;
         subscription.stage =
@@ -145,7 +148,7 @@ impl Source {
         subscription.live_keys = intersect_intervals(&subscription.keys, &scanned);
         if let Some(keys) = subscription.live_keys.clone() {
             self.sessions
-                .push_item(key, FeedItem::Progress { keys, since_s: get_progress_s(range) });
+                .push_item(key, FeedItem::Progress { keys, since_s: get_progress_s(range, store) });
         }
         match find_remainder(&keys, end) {
             Some(keys) => scan.remaining_keys = keys,
