@@ -31,10 +31,12 @@ from epochkv._outcomes import (
     WriteStatus,
 )
 from epochkv._request_id import create_request_id
+from epochkv._watch import AsyncWatch, Watch, WatchEvent, WatchUpdate
 
 __all__ = [
     "Absent",
     "Add",
+    "AsyncWatch",
     "Check",
     "Client",
     "Condition",
@@ -61,6 +63,9 @@ __all__ = [
     "UnknownOutcomeError",
     "ValueEquals",
     "VersionEquals",
+    "Watch",
+    "WatchEvent",
+    "WatchUpdate",
     "WriteResult",
     "WriteStatus",
     "create_request_id",

@@ -40,6 +40,7 @@ from epochkv._outcomes import (
 from epochkv._request_id import RequestClock
 from epochkv._scan import iterate_pages
 from epochkv._transport import Transport
+from epochkv._watch import AsyncWatch, Watch
 from epochkv.v1 import epochkv_pb2 as proto
 
 _SERVICE = "/epochkv.v1.KeyValue/"
@@ -315,6 +316,29 @@ class Client:
         """
         request = proto.ResolveRequest(key=encode_bytes(key))
         return self._write("Resolve", request, encode_bytes(request_id), _decode_write)
+
+    def watch(
+        self,
+        key: bytes | str | None = None,
+        *,
+        prefix: bytes | str | None = None,
+        cursor: str | None = None,
+    ) -> Watch:
+        """Watches `key` or `prefix`, from `cursor` or else starting with the present keys.
+
+        The watch has its own connection, which only its `close` ends.
+        """
+        return Watch(self._transport.watch_options, key, prefix, cursor)
+
+    def watch_async(
+        self,
+        key: bytes | str | None = None,
+        *,
+        prefix: bytes | str | None = None,
+        cursor: str | None = None,
+    ) -> AsyncWatch:
+        """Like `watch`, for `async for`."""
+        return AsyncWatch(self._transport.watch_options, key, prefix, cursor)
 
     def scan(
         self,

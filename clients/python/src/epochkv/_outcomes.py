@@ -194,6 +194,8 @@ class RefusalReason(enum.Enum):
     """The token's role does not permit the operation."""
     SHUTTING_DOWN = enum.auto()
     """The node is shutting down."""
+    CURSOR_EXPIRED = enum.auto()
+    """A watch's cursor is too old, or of another cluster. Start again without one."""
 
 
 class EpochKvError(Exception):

@@ -6,16 +6,18 @@ import os
 import random
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from pathlib import Path
+from typing import cast
 
 import grpc
 
 from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterIdentity
 from epochkv._outcomes import RefusalReason, RefusedError, UnknownOutcomeError
 from epochkv._tasks import start_task
+from epochkv._watch import WatchOptions
 from epochkv.v1 import epochkv_pb2 as proto
 
 _HEALTH_METHOD = "/grpc.health.v1.Health/Check"
@@ -54,7 +56,8 @@ _CHANNEL_OPTIONS = [
 
 def _find_refusal(error: grpc.RpcError) -> RefusedError | None:
     """Returns the refusal that the trailer of `error` proves, if it has one."""
-    trailers = {item.key: item.value for item in error.trailing_metadata() or ()}
+    # The stubs omit that the items of both kinds of call are pairs.
+    trailers = dict(cast("Iterable[tuple[str, str | bytes]]", error.trailing_metadata() or ()))
     trailer = trailers.get(_REFUSAL_TRAILER)
     if not isinstance(trailer, str):
         return None
@@ -63,6 +66,12 @@ def _find_refusal(error: grpc.RpcError) -> RefusedError | None:
     if error.code() is grpc.StatusCode.UNIMPLEMENTED and not error.details():
         return RefusedError(reason, "the node's release does not have this call; upgrade all nodes")
     return RefusedError(reason, error.details() or "")
+
+
+def _convert_read_error(address: str, error: grpc.RpcError) -> RefusedError:
+    """Returns the refusal for the failure of a call that has no effect in any case."""
+    message = f"{address}: {error.code().name}: {error.details()}"
+    return _find_refusal(error) or RefusedError(RefusalReason.UNAVAILABLE, message)
 
 
 class _PlaintextNodeError(RefusedError):
@@ -231,14 +240,26 @@ class Transport:
         self._operation = threading.local()
         self._process_id: int | None = None
         self._identity = ClusterIdentity(cluster_id, endpoints, self._read_directory)
+        self.watch_options = WatchOptions(
+            tuple(endpoints),
+            root_certificates,
+            _CHANNEL_OPTIONS,
+            self._get_watch_metadata,
+            _convert_read_error,
+            timeout_s,
+            attempt_timeout_s,
+        )
 
     def _read_directory(self, index: int, timeout_s: float) -> bytes:
         endpoint = self._endpoints[index]
         try:
             return endpoint.call(DIRECTORY_METHOD, DIRECTORY_REQUEST, self._metadata, timeout_s)
         except grpc.RpcError as error:
-            message = f"{endpoint.address}: {error.code().name}: {error.details()}"
-            raise RefusedError(RefusalReason.UNAVAILABLE, message) from None
+            raise _convert_read_error(endpoint.address, error) from None
+
+    def _get_watch_metadata(self) -> tuple[tuple[str, str], ...]:
+        self.claim_connections()
+        return (*self._metadata, self._identity.get_metadata(self._attempt_timeout_s))
 
     def close(self) -> None:
         """Closes every channel, unless its connections belong to another process."""
