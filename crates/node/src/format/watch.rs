@@ -51,6 +51,7 @@ pub(crate) enum FeedCommand {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum FeedItem {
     /// A read has confirmed that the replica has every change that any replica had sent before the subscription.
+    /// It is repeated with later positions for the keys that a first listing has not reached.
     Started { keys: KeyInterval, position: WatchPosition },
     /// A sequence of [`encode_change`]. That of a scan has used up a grant of its size.
     Changes { changes: Bytes, is_scan: bool },

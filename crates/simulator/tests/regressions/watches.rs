@@ -309,6 +309,7 @@ fn cursor_is_small_although_each_range_has_skipped_another_idle_time() {
         script_watcher([
             (340_000, Create("a/")),
             (340_000, Connect(NodeId(1))),
+            (340_400, Check(|keys| keys.get_key_count() == 8 && keys.get_cursor_size() < 30)),
             (352_000, Check(|keys| keys.get_cursor_size() < 30)),
             (352_000, Disconnect),
             (365_000, Connect(NodeId(2))),
@@ -320,4 +321,33 @@ fn cursor_is_small_although_each_range_has_skipped_another_idle_time() {
         (counters.get_count("sim_watch_event"), counters.get_count("watch_offset_raised")),
         (9, 8)
     );
+}
+
+#[test]
+fn listing_that_outlasts_a_purge_of_unlisted_keys_resumes() {
+    // The first grant ends within the large values, before `b/1`.
+    let script = [
+        send_new_keys(START_MS, 10, 100, 60_000),
+        send_command(START_MS, 1, create_split("b")),
+        send_write(3_500, "b/1", create_put(1)),
+        send_delete(6_000, "b/1"),
+        send_write(6_500, "b/2", create_put(1)),
+        force_purges(8_000),
+        script_watcher([
+            (5_000, Create("")),
+            (5_000, Connect(NodeId(1))),
+            (5_000, Pause),
+            (20_000, PollOnce),
+            (20_100, PollOnce),
+            (20_200, PollOnce),
+            (20_300, PollOnce),
+            (20_400, PollOnce),
+            (20_500, Check(|keys| keys.get_key_count() < 100)),
+            (20_500, Connect(NodeId(2))),
+            (23_000, Check(|keys| keys.get_key_count() == 101)),
+        ]),
+    ];
+    let counters = run_script(LEADER, &script);
+    assert_ne!(counters.get_count("sim_cause_purge"), 0);
+    assert_eq!(counters.get_count("sim_watch_expired"), 0);
 }

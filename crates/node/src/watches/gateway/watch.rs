@@ -254,9 +254,9 @@ impl Watch {
                 return Ok(self.record_key_version(&changes).then_some(changes));
             }
             FeedItem::Started { keys, position } => {
-                self.has_new_positions |= self.cursor.is_none();
+                self.has_new_positions = true;
                 self.segments.update_keys(&keys, |segment| {
-                    segment.position.get_or_insert(position);
+                    segment.position = segment.position.max(Some(position));
                     (segment.stage, segment.outage) = (Stage::Started, None);
                 });
             }

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{NodeId, RangeId};
 use epochkv_kv::Store;
 
-use super::Source;
+use super::{Source, Stage, Subscription};
 use crate::context::NodeContext;
-use crate::format::{FeedItem, WatchContent};
+use crate::format::{FeedItem, WatchContent, WatchPosition};
 use crate::range::{Range, RangeTable};
 use crate::watches::transport::Transport;
 
@@ -78,6 +78,18 @@ impl RangeProgress {
     }
 }
 
+impl Subscription {
+    fn iter_progress_items(&self, since_s: u32) -> impl Iterator<Item = FeedItem> {
+        let unlisted_keys = match &self.stage {
+            Stage::Scanning(scan) => scan.find_unlisted_keys().cloned(),
+            Stage::Confirming { .. } | Stage::Live => None,
+        };
+        let position = WatchPosition { since_s, needs_listing: true };
+        let live = self.live_keys.clone().map(|keys| FeedItem::Progress { keys, since_s });
+        live.into_iter().chain(unlisted_keys.map(|keys| FeedItem::Started { keys, position }))
+    }
+}
+
 impl Source {
     /// Runs the periodic work. Every executed change must have been forwarded, so that no progress passes one.
     pub fn report_progress(
@@ -107,11 +119,10 @@ impl Source {
             let since_s = get_progress_s(range, store);
             if std::mem::replace(&mut progress.reported_s, since_s) < since_s {
                 for subscription in watched.index.iter_ids().map(|id| &self.subscriptions[id]) {
-                    if let Some(keys) = subscription.live_keys.clone()
-                        && self.sessions.has_room(subscription.feed.0, 100, context)
-                    {
-                        self.sessions
-                            .push_item(subscription.feed, FeedItem::Progress { keys, since_s });
+                    if self.sessions.has_room(subscription.feed.0, 100, context) {
+                        for item in subscription.iter_progress_items(since_s) {
+                            self.sessions.push_item(subscription.feed, item);
+                        }
                     }
                 }
             }

@@ -29,6 +29,13 @@ pub(super) struct Scan {
     remaining_keys: KeyInterval,
 }
 
+impl Scan {
+    /// Returns the keys of which the watcher can have no state yet, so that it needs no earlier deletion.
+    pub fn find_unlisted_keys(&self) -> Option<&KeyInterval> {
+        self.selection.tombstones_since_s.is_none().then_some(&self.remaining_keys)
+    }
+}
+
 impl Source {
     /// Starts the scan of the confirmed subscription `id`.
     pub(super) fn start_scan(
