@@ -94,7 +94,8 @@ impl Simulation {
             step_limit: Some(STEP_LIMIT),
             transaction_method: TransactionMethod::Search,
             is_strict,
-            max_expiry_delay_us: is_strict.then_some(MAX_EXPIRY_DELAY_US),
+            max_expiry_delay_us: (is_strict && !self.monitor.has_sealed_under_load)
+                .then_some(MAX_EXPIRY_DELAY_US),
             ..CheckOptions::default()
         };
         let report = check_history(&self.clients.history, &options);
