@@ -350,8 +350,12 @@ impl Node {
             "opened"
         );
         let unnamed = epoch.get_all_members().subtract(epoch.get_named_members());
-        if Transition::from_successor(epoch) == Some(Transition::Verification) {
-            self.digest_jobs.request_digest(range, context);
+        match Transition::from_successor(epoch) {
+            Some(Transition::Verification) => self.digest_jobs.request_digest(range, context),
+            Some(Transition::Compaction | Transition::Purge) => {
+                context.count_event("tombstones_purged")
+            }
+            None => {}
         }
         if let Role::Opening(_) = range.get_role() {
             range.start_voting(context);

@@ -27,6 +27,7 @@ const CONVERGENCE_TIMEOUT_US: u64 = 30_000_000;
 /// A gateway counts one of these events before it can skip a version.
 const RESUBSCRIPTION_COUNTERS: [&str; 3] =
     ["watch_subscription_ended", "watch_session_failed", "watch_fell_behind"];
+const PURGE_COUNTER: &str = "tombstones_purged";
 
 /// One step of a script's watcher.
 #[derive(Clone, Debug)]
@@ -334,10 +335,12 @@ impl Simulation {
             }
             Ok(())
         })?;
-        let [expired_count, purge_count, compaction_count] =
-            ["sim_watch_expired", "sim_cause_purge", "sim_cause_compaction"]
-                .map(|name| self.counters.get_count(name));
-        if expired_count > 0 && purge_count + compaction_count == 0 {
+        // The monitor can miss a short epoch, so this uses the nodes' counters.
+        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        let has_purge = self.counters.get_count(PURGE_COUNTER) > 0
+            || processes
+                .any(|process| process.node.get_status().counters.contains_key(PURGE_COUNTER));
+        if self.counters.get_count("sim_watch_expired") > 0 && !has_purge {
             return Err(
                 self.create_failure(FailureKind::Response, "a cursor has expired without a purge")
             );

@@ -351,3 +351,44 @@ fn listing_that_outlasts_a_purge_of_unlisted_keys_resumes() {
     assert_ne!(counters.get_count("sim_cause_purge"), 0);
     assert_eq!(counters.get_count("sim_watch_expired"), 0);
 }
+
+#[test]
+fn interrupted_catch_up_keeps_the_position_of_its_unscanned_keys() {
+    let script = [
+        send_write(START_MS, "a/last", create_put(1)),
+        send_delete(4_000, "a/last"),
+        send_new_keys(4_100, 10, 100, 60_000),
+        start_watcher(
+            "a/",
+            1,
+            [
+                (3_000, Disconnect),
+                (8_000, Connect(NodeId(1))),
+                (8_000, Pause),
+                (15_000, Check(|keys| keys.find_state("a/last") == Some((1, true)))),
+                (15_000, Connect(NodeId(2))),
+                (17_000, Check(|keys| keys.find_state("a/last") == Some((2, false)))),
+            ],
+        ),
+        script_watcher((0..7).map(|index| (14_000 + 100 * index, PollOnce))),
+    ];
+    run_script(LEADER, &script);
+}
+
+#[test]
+fn event_waits_for_the_sync_of_its_commit() {
+    // The proposal has left before the stall. Only its origin learns that the fast path has committed it.
+    let script = [
+        send_write(3_000, "a/1", create_put(1)),
+        inject_fault(3_012, &[2], NodeFault::DiskStall, 200),
+        start_watcher(
+            "a/",
+            2,
+            [
+                (3_150, Check(|keys| keys.get_key_count() == 0)),
+                (6_000, Check(|keys| keys.get_key_count() == 1)),
+            ],
+        ),
+    ];
+    run_script(PinnedProtocol::Dependency, &script);
+}
