@@ -77,7 +77,7 @@ pub struct Settings {
     pub max_range_bytes: u64,
     /// The size of the write-ahead log above which snapshots are written to truncate it.
     pub max_log_bytes: u64,
-    /// The rate at which this node sends state to replicas that catch up.
+    /// The highest rate at which this node sends state to replicas that catch up.
     pub transfer_bytes_per_s: u64,
     /// The least count of nodes in a row of a region's grid. A cluster of up to three rows is a full mesh.
     pub overlay_width: usize,
@@ -108,7 +108,7 @@ impl Default for Settings {
             max_data_bytes: 8 << 30,
             max_range_bytes: 64 << 20,
             max_log_bytes: 512 << 20,
-            transfer_bytes_per_s: 32 << 20,
+            transfer_bytes_per_s: 512 << 20,
             overlay_width: 16,
             policy: PolicySettings::default(),
         }

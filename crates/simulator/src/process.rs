@@ -304,9 +304,13 @@ impl Simulation {
             }
             frame.extend_from_slice(&body);
             self.update_fingerprint(&frame);
-            if let Some(delay_us) =
-                self.network.draw_delay_us(sender, receiver, channel, sent_us, &mut self.random)
-            {
+            if let Some(delay_us) = self.network.draw_delay_us(
+                sender,
+                receiver,
+                (channel, frame.len()),
+                sent_us,
+                &mut self.random,
+            ) {
                 self.queue
                     .schedule_event(delay_us, Event::Frame { sender, receiver, sent_us, frame });
             }

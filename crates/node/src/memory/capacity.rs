@@ -28,6 +28,8 @@ const FULL_RESIDENT_PERCENT: u64 = 90;
 const AVAILABLE_RESIDENT_PERCENT: u64 = 85;
 /// From this share a node fetches only the replicas that their ranges need.
 const MAX_RESIDENT_PERCENT: u64 = 95;
+/// No image may take it beyond this share. The kernel would end the process, and again at each start that replays the image.
+const EXHAUSTED_RESIDENT_PERCENT: u64 = 98;
 
 /// Which writes a node accepts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,6 +54,8 @@ pub(crate) struct Capacity {
     is_memory_short: bool,
     /// The stored size at which the resident memory would make the node full, if that was measured.
     resident_limit_bytes: Option<u64>,
+    /// The same for [`EXHAUSTED_RESIDENT_PERCENT`].
+    exhaustion_bytes: Option<u64>,
     /// The size of the records when the data passed the limit. The reserve counts from there, so that a node whose limit
     /// was lowered far below its data still accepts deletes.
     base_record_bytes: Option<u64>,
@@ -195,15 +199,28 @@ impl Capacity {
         };
         self.is_memory_short = self.resident_percent >= full_percent;
         // A stored byte takes up to 1.5 resident bytes.
-        let headroom_bytes = (limit_bytes / 100 * full_percent) as i64 - resident_bytes as i64;
-        self.resident_limit_bytes =
-            Some(self.stored_bytes.saturating_add_signed(headroom_bytes / 3 * 2));
+        let compute_stored_bytes = |percent| {
+            let headroom_bytes = (limit_bytes / 100 * percent) as i64 - resident_bytes as i64;
+            Some(self.stored_bytes.saturating_add_signed(headroom_bytes / 3 * 2))
+        };
+        [self.resident_limit_bytes, self.exhaustion_bytes] =
+            [full_percent, EXHAUSTED_RESIDENT_PERCENT].map(compute_stored_bytes);
     }
 
     /// Returns the stored size at which the node is full, for any cause.
     pub fn get_limit_bytes(&self, settings: &Settings) -> u64 {
+        self.get_memory_limit_bytes(settings).min(self.get_disk_limit_bytes())
+    }
+
+    /// Returns the stored size at which `max_data_bytes` or the resident memory makes the node full.
+    pub fn get_memory_limit_bytes(&self, settings: &Settings) -> u64 {
         let data_limit_bytes = settings.max_data_bytes.saturating_add(self.exempt_record_bytes);
-        data_limit_bytes.min(self.get_machine_limit_bytes())
+        data_limit_bytes.min(self.resident_limit_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// Returns the stored size at which the resident memory would almost reach its limit.
+    pub fn get_exhaustion_bytes(&self) -> u64 {
+        self.exhaustion_bytes.unwrap_or(u64::MAX)
     }
 
     /// Returns the stored size up to which the disk and the memory of the machine have room for moving replicas.

@@ -42,7 +42,7 @@ const MONITOR_DURATION_US: u64 = 3_000_000;
 const MAX_SILENCE_US: u64 = 30_000_000;
 
 /// Snapshots are produced only while the bulk link holds less than this.
-pub(crate) const SNAPSHOT_WINDOW_BYTES: usize = 8 << 20;
+pub(crate) const SNAPSHOT_WINDOW_BYTES: usize = 16 << 20;
 
 /// What the receiver of a link frame must do.
 #[derive(Debug, Default)]

@@ -1,6 +1,7 @@
 //! The catch-up of one range: whether it is still needed, and which donor to ask.
 
 use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
+use rustc_hash::FxHashMap;
 
 use super::incoming_stream::{IncomingStream, has_image_space};
 use crate::context::NodeContext;
@@ -12,8 +13,10 @@ use crate::range::{
 /// The wait before asking for a snapshot of a later epoch, in which the closing usually arrives by itself.
 const CLOSING_WAIT_US: u64 = 600_000;
 const RETRY_INTERVAL_US: u64 = 300_000;
-/// The shortest interval between two probes of an image for which the disk has had no room.
+/// The shortest interval between two probes of an image for which the disk or the memory has had no room.
 const PROBE_INTERVAL_US: u64 = 3_000_000;
+/// The time for which a donor's window waits besides the round trip: for the follower's cycle and sync.
+const WINDOW_DELAY_US: u64 = 20_000;
 /// How long a learner continues without a reminder from the coordinator.
 const LEARNER_TIMEOUT_US: u64 = 15_000_000;
 
@@ -32,7 +35,7 @@ pub(super) struct CatchUp {
     learner_until_us: u64,
     /// The size of the range up to which a full member follows it.
     pub max_range_bytes: Option<u64>,
-    /// When the catch-up began, last received an item, or was last found stalled.
+    /// When the catch-up began, last received an item other than a part of a snapshot, or was last found stalled.
     pub progressed_at_us: u64,
     next_attempt_us: u64,
     attempt_count: usize,
@@ -157,11 +160,12 @@ impl CatchUp {
     }
 
     /// Asks the next donor for a stream with the ID `stream`, if an attempt is due. Returns the donor. An image without
-    /// room is requested only if the node `may_probe` its size.
+    /// room is requested only if the node `may_probe` its size. `queued_counts` has the snapshots that each donor owes.
     pub fn send_request(
         &self,
         stream: u64,
         may_probe: bool,
+        queued_counts: &FxHashMap<NodeId, u64>,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Option<NodeId> {
@@ -182,7 +186,10 @@ impl CatchUp {
             }
         }
         let donors = self.list_donors(range, context);
-        let donor = *donors.get(self.attempt_count % donors.len().max(1))?;
+        let mut donor = *donors.get(self.attempt_count % donors.len().max(1))?;
+        if self.attempt_count == 0 && lacks_state(self.epoch.range, ranges) {
+            donor = self.find_fastest_donor(&donors, queued_counts, context).unwrap_or(donor);
+        }
         if !self.has_donor(donor) {
             context.count_event("earlier_member_asked");
         }
@@ -204,6 +211,31 @@ impl CatchUp {
             .links
             .send_message(donor, &PeerMessage::Follow { range, stream, epoch_number, held });
         Some(donor)
+    }
+
+    /// Returns the named member among `donors` that would end a full image first. A link carries one window per round trip,
+    /// so a rebuild needs all of them.
+    fn find_fastest_donor(
+        &self,
+        donors: &[NodeId],
+        queued_counts: &FxHashMap<NodeId, u64>,
+        context: &NodeContext,
+    ) -> Option<NodeId> {
+        let is_named = |node: &NodeId| {
+            self.epoch
+                .find_member(*node)
+                .is_some_and(|index| self.epoch.get_member(index).boot.is_some())
+        };
+        donors.iter().copied().filter(is_named).min_by_key(|node| {
+            let (_, round_trip_us) = context.get_distance(*node);
+            (queued_counts.get(node).unwrap_or(&0) + 1)
+                * (u64::from(round_trip_us) + WINDOW_DELAY_US)
+        })
+    }
+
+    /// Delays the next attempt, because the node has had no memory for the image.
+    pub fn postpone_attempt(&mut self, now_us: u64) {
+        self.next_attempt_us = now_us + PROBE_INTERVAL_US;
     }
 
     /// Ends the stream, so that the next donor is tried. Returns whether there was one.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
+use super::transfer_rate::TransferRate;
 use crate::Channel;
 use crate::background_budget::scale_by_delay;
 use crate::context::NodeContext;
@@ -12,10 +13,8 @@ use crate::format::{HeldState, LogBacklog, PeerMessage, SnapshotParts, StreamIte
 use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
 use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item};
 
-/// The most snapshot bytes per flush, which bounds the delay that a transfer adds to votes.
-const MAX_BURST_BYTES: i64 = 256 << 10;
 /// The least that a part is charged, because the follower must log and install even an empty range.
-const MIN_PART_COST_BYTES: i64 = 2 << 10;
+pub(super) const MIN_PART_COST_BYTES: i64 = 2 << 10;
 /// The same for a part of a delta, because finding nothing to send also takes time.
 const MIN_DELTA_PART_COST_BYTES: i64 = 8 << 10;
 /// The time between flushes that only continue a snapshot.
@@ -46,9 +45,21 @@ struct SnapshotQueue {
     /// By the request's sequence number.
     snapshots: BTreeMap<u64, QueuedSnapshot>,
     sequence_numbers: FxHashMap<RangeId, u64>,
+    /// The shortest round trip to the follower since the queue was empty.
+    min_round_trip_us: Option<u64>,
 }
 
 impl SnapshotQueue {
+    /// Returns the processing delay of this node or the follower `node`, or the growth of their round trip if that is higher.
+    fn measure_delay_ms(&mut self, node: NodeId, context: &NodeContext) -> u16 {
+        let round_trip_us = context.links.find_peer(node).and_then(|peer| peer.get_round_trip_us());
+        self.min_round_trip_us = self.min_round_trip_us.into_iter().chain(round_trip_us).min();
+        let growth_us =
+            round_trip_us.zip(self.min_round_trip_us).map_or(0, |(us, min_us)| us - min_us);
+        (context.links.get_pair_processing_delay_ms(node, context.get_time_us()))
+            .max((growth_us / 1000).try_into().unwrap_or(u16::MAX))
+    }
+
     /// Removes the snapshot of `range` if `is_selected` accepts its stream's ID.
     fn remove_snapshot(&mut self, range: RangeId, is_selected: impl Fn(u64) -> bool) {
         if let Some(&number) = self.sequence_numbers.get(&range)
@@ -65,8 +76,7 @@ impl SnapshotQueue {
 pub(crate) struct Donor {
     queues: BTreeMap<NodeId, SnapshotQueue>,
     request_count: u64,
-    budget_bytes: i64,
-    refilled_at_us: u64,
+    rate: TransferRate,
 }
 
 impl Range {
@@ -95,7 +105,11 @@ impl Range {
 
 impl Donor {
     pub fn get_next_deadline_us(&self) -> u64 {
-        if self.queues.is_empty() { u64::MAX } else { self.refilled_at_us + PUMP_INTERVAL_US }
+        if self.queues.is_empty() {
+            u64::MAX
+        } else {
+            self.rate.get_refill_time_us() + PUMP_INTERVAL_US
+        }
     }
 
     /// Queues or refuses `request`, which replaces the follower's earlier stream of the range. `is_catching_up` if this
@@ -173,12 +187,12 @@ impl Donor {
     /// Continues the queued snapshots, oldest first, as far as the rate limit and the links permit.
     pub fn send_snapshots(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
         let now_us = context.get_time_us();
-        let elapsed_us =
-            (now_us - std::mem::replace(&mut self.refilled_at_us, now_us)).min(1_000_000);
-        let refill_bytes =
-            context.get_settings().transfer_bytes_per_s.saturating_mul(elapsed_us) / 1_000_000;
-        self.budget_bytes = (self.budget_bytes + refill_bytes as i64).min(MAX_BURST_BYTES);
-        while self.budget_bytes > 0 {
+        let measure_delay_ms = || {
+            let queues = self.queues.iter_mut();
+            queues.map(|(&node, queue)| queue.measure_delay_ms(node, context)).max().unwrap_or(0)
+        };
+        self.rate.refill_budget(measure_delay_ms, context.get_settings(), now_us);
+        while self.rate.has_budget() {
             let has_capacity = |node| {
                 (context.links.find_peer(node)).is_none_or(|peer| {
                     peer.get_buffered_bytes(Channel::Bulk) < SNAPSHOT_WINDOW_BYTES
@@ -200,7 +214,7 @@ impl Donor {
                 Some(cost_bytes) => {
                     let delay_ms =
                         context.links.get_pair_processing_delay_ms(snapshot.request.node, now_us);
-                    self.budget_bytes -= scale_by_delay(cost_bytes as u64, delay_ms) as i64;
+                    self.rate.charge_bytes(scale_by_delay(cost_bytes as u64, delay_ms));
                 }
                 None => {
                     let range = snapshot.request.range;

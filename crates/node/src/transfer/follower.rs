@@ -6,12 +6,14 @@ use epochkv_consensus::{DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
 use super::catch_up::{CatchUp, lacks_state};
+use super::copy_progress::CopyProgress;
+use super::donor::MIN_PART_COST_BYTES;
 use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent, compute_part_bytes};
 use super::move_budget::{MoveBudget, Offer};
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::StreamItem;
-use crate::range::{RangeTable, get_move_timeout_us, may_need_replacement};
+use crate::range::{RangeTable, may_need_replacement};
 
 /// The most snapshots that are requested and not installed, besides those of urgent ranges.
 const MAX_SNAPSHOT_COUNT: usize = 1_024;
@@ -40,8 +42,11 @@ pub(crate) struct CatchUps {
     /// The count of requested streams, which is the ID of the next one.
     stream_count: u64,
     next_probe_us: u64,
-    /// When the last part of any snapshot arrived. A donor sends one at a time, so the others wait for their turn.
-    last_part_us: u64,
+    progress: CopyProgress,
+    /// The range of the last part from each donor, which sends one snapshot at a time.
+    arriving_ranges: BTreeMap<NodeId, RangeId>,
+    /// The count of the streams of key ranges in `awaiting_snapshot` at each donor, during a tick.
+    queued_counts: FxHashMap<NodeId, u64>,
     /// When a snapshot last replaced a missing or quarantined replica.
     last_rebuild_us: Option<u64>,
 }
@@ -115,7 +120,7 @@ impl CatchUps {
         self.move_budget.admit_replica(offer, is_catching_up, ranges, context)
     }
 
-    /// Returns whether the copy of range `id` has not progressed for the timeout of a move, and then restarts that timeout.
+    /// Returns whether the copy of range `id` has progressed too slowly for the timeout of a move, and then restarts that timeout.
     /// So the copy continues if the planner has no other target.
     fn detect_stalled_copy(
         &mut self,
@@ -124,12 +129,10 @@ impl CatchUps {
         context: &NodeContext,
     ) -> bool {
         let Some(catch_up) = self.by_range.get_mut(&id) else { return false };
-        let (since_us, now_us) =
-            (catch_up.progressed_at_us.max(self.last_part_us), context.get_time_us());
-        let is_stalled = now_us > since_us + get_move_timeout_us(context)
-            && ranges.find(id).is_none_or(|range| !range.data.supervision.is_caught_up);
+        let is_stalled = ranges.find(id).is_none_or(|range| !range.data.supervision.is_caught_up)
+            && self.progress.detect_slow_copy(catch_up.progressed_at_us, context);
         if is_stalled {
-            catch_up.progressed_at_us = now_us;
+            catch_up.progressed_at_us = context.get_time_us();
         }
         is_stalled
     }
@@ -202,6 +205,15 @@ impl CatchUps {
     ) {
         if self.by_range.is_empty() {
             context.set_receiving_exempt_records(false);
+            self.arriving_ranges.clear();
+        }
+        self.queued_counts.clear();
+        for id in self.awaiting_snapshot.iter().filter(|&&id| id != RangeId::CONFIGURATION) {
+            if let Some(stream) =
+                self.by_range.get(id).and_then(|catch_up| catch_up.stream.as_ref())
+            {
+                *self.queued_counts.entry(stream.donor).or_default() += 1;
+            }
         }
         for &id in [RangeId::CONFIGURATION].iter().chain(urgent) {
             self.check_catch_up(id, has_set_aside_files, ranges, context);
@@ -236,6 +248,12 @@ impl CatchUps {
         context: &mut NodeContext,
     ) -> Option<StreamEvent> {
         let current = (donor, stream_id, self.get_reset_count(donor));
+        let part_bytes = match &item {
+            StreamItem::Snapshot(part) => Some(compute_part_bytes(part)),
+            _ => None,
+        };
+        let lacks_memory =
+            part_bytes.is_some_and(|size| !self.has_image_memory(id, size, ranges, context));
         let catch_up = self.by_range.get_mut(&id);
         let margin_bytes =
             catch_up.as_ref().map_or(0, |catch_up| catch_up.compute_margin_bytes(ranges, context));
@@ -246,13 +264,22 @@ impl CatchUps {
             return None;
         };
         let now_us = context.get_time_us();
-        if matches!(item, StreamItem::Snapshot(_)) {
-            self.last_part_us = now_us;
+        if lacks_memory {
+            context.count_event("image_exceeds_memory");
+            self.stop_stream(id, context);
+            self.by_range.get_mut(&id)?.postpone_attempt(now_us);
+            return None;
+        }
+        if let Some(size) = part_bytes {
+            self.progress.record_part(size.max(MIN_PART_COST_BYTES as u64), context);
+            self.arriving_ranges.insert(donor, id);
         }
         let is_rebuild = lacks_state(id, ranges);
         match stream.apply_item(id, item, margin_bytes, ranges, context) {
             Ok(event) => {
-                self.by_range.get_mut(&id)?.progressed_at_us = now_us;
+                if part_bytes.is_none() {
+                    self.by_range.get_mut(&id)?.progressed_at_us = now_us;
+                }
                 if matches!(event, Some(StreamEvent::Installed { .. })) {
                     self.awaiting_snapshot.remove(&id);
                     self.last_rebuild_us = is_rebuild.then_some(now_us).or(self.last_rebuild_us);
@@ -277,6 +304,32 @@ impl CatchUps {
         }
         self.stop_stream(id, context);
         None
+    }
+
+    /// Returns whether the node has memory for `part_bytes` more of the image of range `id`.
+    ///
+    /// The unfinished images of all donors may exceed the node's room by one range, and the largest one may continue beyond
+    /// that, so that the node becomes full. No image may exhaust the real memory, not even one that a majority needs.
+    fn has_image_memory(
+        &self,
+        id: RangeId,
+        part_bytes: u64,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) -> bool {
+        let get_image_bytes = |id| self.find_stream(id).map_or(0, IncomingStream::get_image_bytes);
+        let others = self.arriving_ranges.values().filter(|&&other| other != id);
+        let other_sizes = others.map(|&other| get_image_bytes(other));
+        let own_bytes = get_image_bytes(id) + part_bytes;
+        let total_bytes = ranges.get_totals().get_memory_use().stored_bytes
+            + own_bytes
+            + other_sizes.clone().sum::<u64>();
+        let (capacity, settings) = (context.get_capacity(), context.get_settings());
+        let limit_bytes =
+            capacity.get_memory_limit_bytes(settings).saturating_add(settings.max_range_bytes);
+        id == RangeId::CONFIGURATION
+            || (total_bytes <= capacity.get_exhaustion_bytes()
+                && (total_bytes <= limit_bytes || other_sizes.max() <= Some(own_bytes)))
     }
 
     /// Ends the stream of range `id`, if any. If the catch-up is still needed, it then tries the next donor.
@@ -365,8 +418,13 @@ impl CatchUps {
         let now_us = context.get_time_us();
         let may_probe = now_us >= self.next_probe_us;
         if let Some(catch_up) = catch_up
-            && let Some(donor) =
-                catch_up.send_request(self.stream_count, may_probe, ranges, context)
+            && let Some(donor) = catch_up.send_request(
+                self.stream_count,
+                may_probe,
+                &self.queued_counts,
+                ranges,
+                context,
+            )
         {
             let is_probe = catch_up.lacks_image_space(ranges, context);
             if is_probe {
@@ -377,6 +435,8 @@ impl CatchUps {
             catch_up.stream =
                 Some(IncomingStream::new(donor, self.stream_count, reset_count, is_probe));
             self.stream_count += 1;
+            *self.queued_counts.entry(donor).or_default() +=
+                u64::from(id != RangeId::CONFIGURATION);
             self.awaiting_snapshot.insert(id);
         }
     }

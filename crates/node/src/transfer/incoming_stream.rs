@@ -74,18 +74,24 @@ pub(super) struct IncomingStream {
     pub reset_count: u64,
     /// The size of the parts that were logged on a full disk. It is 0 once the image is installed.
     pub reserved_bytes: u64,
+    /// The size of the parts that the snapshot holds in memory until it is installed.
+    image_bytes: u64,
     phase: Phase,
 }
 
 impl IncomingStream {
     pub fn new(donor: NodeId, id: u64, reset_count: u64, is_probe: bool) -> Self {
         let phase = if is_probe { Phase::Probing { image_bytes: 0 } } else { Phase::Requested };
-        Self { donor, id, reset_count, reserved_bytes: 0, phase }
+        Self { donor, id, reset_count, reserved_bytes: 0, image_bytes: 0, phase }
     }
 
     /// Returns whether the snapshot is installed, and the donor's records follow.
     pub fn is_following(&self) -> bool {
         matches!(self.phase, Phase::Following { .. })
+    }
+
+    pub fn get_image_bytes(&self) -> u64 {
+        if matches!(self.phase, Phase::Installing { .. }) { self.image_bytes } else { 0 }
     }
 
     /// Returns the log position of the snapshot that is being installed.
@@ -172,6 +178,7 @@ impl IncomingStream {
         if context.lacks_disk_space(id) {
             self.reserve_disk_space(id, &part, margin_bytes, ranges, context)?;
         }
+        self.image_bytes += compute_part_bytes(&part);
         let mut base = None;
         let (position, logged_part) = (context.log.get_next_position(), part.clone());
         match (part, &mut self.phase) {

@@ -8,10 +8,12 @@
 //! flush and tick is bounded, whatever the count of ranges that are behind.
 
 mod catch_up;
+mod copy_progress;
 mod donor;
 mod follower;
 mod incoming_stream;
 mod move_budget;
+mod transfer_rate;
 
 pub(crate) use donor::{Donor, FollowRequest};
 pub(crate) use follower::CatchUps;

@@ -9,6 +9,7 @@ mod markers;
 mod migration;
 mod parallel_recovery;
 mod read_faults;
+mod rebuilds;
 mod slow_syncs;
 
 use epochkv_consensus::{BootId, NodeId};

@@ -179,6 +179,24 @@ fn node_that_returns_far_behind_stops_at_its_limit_and_catches_up_after_deletes(
     assert_eq!(list_voter_counts(&run_passing_scenario(scenario).recorded_epochs), [5]);
 }
 
+/// The ranges grow to 2 MB while node 1 is down. It returns with memory for 0.7 MB, and is needed for every majority.
+#[test]
+fn node_that_a_majority_needs_fetches_no_more_than_its_memory_holds() {
+    let report_memory = |time_ms, resident_bytes| {
+        create_script(time_ms, Action::ReportResidentMemory(NodeId(1), resident_bytes, 100_000_000))
+    };
+    let script = [
+        inject_fault(3_000, &[1], NodeFault::Kill, 7_000),
+        check_puts(6_000, 100_000),
+        inject_fault(9_000, &[4, 5], NodeFault::Kill, 30_000),
+        report_memory(10_100, 97_000_000),
+        create_script(25_000, Action::CheckStatus(NodeId(1), |status| status.data_bytes < 700_000)),
+        report_memory(25_001, 1),
+        check_puts(35_000, 1),
+    ];
+    assert_passes(create_scenario(5, 45_000, &script));
+}
+
 /// The ranges grow slowly from 0.4 MB to 4.4 MB. No node can take the replicas of node 1, whose limit is 0.3 MB.
 #[test]
 fn full_member_that_was_left_out_stores_no_further_growth() {
@@ -244,6 +262,24 @@ fn repair_whose_copy_does_not_progress_gets_another_target() {
     let script = [
         create_script(8_000, Action::StallBulkChannel(NodeId(6), 100_000_000)),
         inject_fault(8_000, &[1], NodeFault::Kill, 100_000),
+    ];
+    let report = run_passing_scenario(create_scenario(11, 107_000, &script));
+    assert_ne!(report.load_counters.get_count("move_stalled"), 0);
+    assert_node_1_is_replaced(&report);
+}
+
+/// As above, and node 6 receives a part every 20 to 45 s, so that each of its copies would take over two minutes.
+#[test]
+fn repair_whose_copy_is_slow_gets_another_target() {
+    let put_value = |index: usize| {
+        let key = format!("{}-{}", format_key(index % RANGE_COUNT), index / RANGE_COUNT);
+        send_put(5_000 + 20 * index as u64, 2, key.leak(), 125_000)
+    };
+    let script = [
+        (0..6 * RANGE_COUNT).flat_map(put_value).collect(),
+        create_script(8_000, Action::LimitBulkChannel(NodeId(6), Some(6_000))),
+        inject_fault(8_000, &[1], NodeFault::Kill, 100_000),
+        create_script(107_001, Action::LimitBulkChannel(NodeId(6), None)),
     ];
     let report = run_passing_scenario(create_scenario(11, 107_000, &script));
     assert_ne!(report.load_counters.get_count("move_stalled"), 0);

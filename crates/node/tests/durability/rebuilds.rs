@@ -1,0 +1,56 @@
+//! The donors and the memory of a node that starts with an empty directory.
+
+use epochkv_control::ConfigCommand;
+use epochkv_node::{Request, Settings};
+
+use crate::last_copies::Cluster;
+
+const RANGE_KEYS: [[&str; 4]; 8] = [
+    ["a0", "a1", "a2", "a3"],
+    ["b0", "b1", "b2", "b3"],
+    ["c0", "c1", "c2", "c3"],
+    ["d0", "d1", "d2", "d3"],
+    ["e0", "e1", "e2", "e3"],
+    ["f0", "f1", "f2", "f3"],
+    ["g0", "g1", "g2", "g3"],
+    ["h0", "h1", "h2", "h3"],
+];
+const VALUE_SIZE: usize = 130_000;
+const MAX_RANGE_BYTES: u64 = 600_000;
+const REBUILT_INDEX: usize = 4;
+
+/// Returns five nodes with eight ranges of 0.5 MB, after emptying one of them and starting it with `max_data_bytes`.
+fn start_rebuild(max_data_bytes: u64) -> Cluster {
+    let mut cluster = Cluster::start(5, 5, 32 << 20);
+    let keys = RANGE_KEYS[1..].iter().map(|keys| keys[0].into()).collect();
+    cluster.run_request(Request::Configure(ConfigCommand::Split { keys, reason: "test".into() }));
+    cluster.run_for(5);
+    RANGE_KEYS.as_flattened().iter().for_each(|key| cluster.put_value(key, &[7; VALUE_SIZE]));
+    // At this rate an image takes several ticks.
+    cluster.settings.transfer_bytes_per_s = 500_000;
+    cluster.settings.max_range_bytes = MAX_RANGE_BYTES;
+    (0..5).for_each(|index| _ = cluster.start_node(index));
+    cluster.run_for(10);
+    cluster.machines[REBUILT_INDEX] = Default::default();
+    cluster.settings.max_data_bytes = max_data_bytes;
+    cluster.start_node(REBUILT_INDEX);
+    cluster
+}
+
+#[test]
+fn rebuild_uses_every_member_as_a_donor() {
+    let mut cluster = start_rebuild(Settings::default().max_data_bytes);
+    cluster.run_for(15);
+    assert!(cluster.get_node(REBUILT_INDEX).get_status().data_bytes > 32 * VALUE_SIZE as u64);
+    for index in 0..REBUILT_INDEX {
+        assert_ne!(cluster.get_counter(index, "transfer_full"), 0, "node index {index}");
+    }
+}
+
+#[test]
+fn images_of_several_donors_exceed_the_data_limit_by_at_most_two_ranges() {
+    let mut cluster = start_rebuild(100_000);
+    cluster.run_for(15);
+    let data_bytes = cluster.get_node(REBUILT_INDEX).get_status().data_bytes;
+    assert!((100_000..100_000 + 2 * MAX_RANGE_BYTES).contains(&data_bytes), "{data_bytes} bytes");
+}
