@@ -5,6 +5,8 @@
 
 mod bounds;
 mod choice;
+#[cfg(test)]
+mod clean_stops;
 mod closings;
 mod host;
 mod interner;
