@@ -149,3 +149,25 @@ fn a_marker_counts_only_in_its_kernel_boot() {
     disk.corrupt(1).unwrap();
     assert_eq!(read_position("node-1", "boot-a"), None);
 }
+
+#[test]
+fn stop_record_counts_under_another_kernel_until_the_marker_is_opened() {
+    let marked = MarkedPosition { log_id: 7, position: 42, ..Default::default() };
+    // The operation count places a crash of the first reopening process before each of its file operations.
+    for (seed, operation_count) in (0..64).zip((0..4).cycle()) {
+        let disk = MemoryFileSystem::new();
+        let mut marker = Marker::create(&disk, "node-1", "boot-a").unwrap();
+        marker.write(marked).unwrap();
+        marker.write_stop_record(marked).unwrap();
+        disk.sync_directory().unwrap();
+        disk.lose_power(seed);
+        assert_eq!(Marker::read(&disk, "node-1", "boot-b"), Some(marked), "seed {seed}");
+
+        disk.fail_after(Some(operation_count));
+        drop(Marker::create(&disk, "node-1", "boot-b"));
+        disk.fail_after(None);
+        Marker::create(&disk, "node-1", "boot-b").unwrap();
+        disk.lose_power(seed);
+        assert_eq!(Marker::read(&disk, "node-1", "boot-c"), None, "seed {seed}");
+    }
+}

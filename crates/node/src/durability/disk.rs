@@ -47,6 +47,12 @@ impl<F: FileSystem> Storage<F> {
         self.position_recorder.record_sync(batch.log_position);
         Ok(SyncedBatch(batch))
     }
+
+    /// Ends the log, and lets the next start trust it also after a reboot. That is safe only if the marker's directory is
+    /// never copied or restored; see `journal/clean-stops.md`. Do not call it after an error of [`Self::persist_batch`].
+    pub fn write_stop_record(self) -> Result<(), StorageError> {
+        self.marker.write_stop_record()
+    }
 }
 
 impl FileContent {

@@ -30,14 +30,22 @@ pub(super) const MAX_END_POSITION_COUNT: usize = 64;
 /// The marker of the running log.
 pub(super) struct LogMarker<F: FileSystem> {
     marker: Marker<F>,
-    /// The content, except for its position.
+    directory: F,
+    /// The content of the last write, or the recovered position before the first one.
     marked: MarkedPosition,
 }
 
 impl<F: FileSystem> LogMarker<F> {
     /// Records that the log is synced up to `position`.
     pub fn write_position(&mut self, position: LogPosition) -> Result<(), StorageError> {
-        self.marker.write(MarkedPosition { position: position.0, ..self.marked })
+        self.marked.position = position.0;
+        self.marker.write(self.marked)
+    }
+
+    /// Makes the last written position count after a reboot.
+    pub fn write_stop_record(self) -> Result<(), StorageError> {
+        self.marker.write_stop_record(self.marked)?;
+        self.directory.sync_directory()
     }
 }
 
@@ -180,8 +188,8 @@ pub(super) fn assess_boot<F: FileSystem>(
     let marker = Marker::create(&directory, &format_marker_name(own_id, log_id), kernel_boot_id)?;
     let continued = marked.filter(|_| trust == DiskTrust::Trusted);
     let fork_position = continued.map_or(recovered.position, |marked| marked.fork_position);
-    let mut marker =
-        LogMarker { marker, marked: MarkedPosition { log_id, fork_position, ..recovered } };
+    let marked = MarkedPosition { log_id, fork_position, ..recovered };
+    let mut marker = LogMarker { marker, directory: directory.clone(), marked };
     if trust == DiskTrust::Trusted {
         marker.write_position(LogPosition(recovered.position))?;
     }
