@@ -280,6 +280,17 @@ impl Simulation {
         self.end_process(index)
     }
 
+    /// Ends the process between two file operations, and writes its marker's stop record.
+    pub fn stop_process_cleanly(&mut self, index: usize) -> Result<(), Failure> {
+        self.observe_machine(index)?;
+        self.collect_counters(index)?;
+        let process = self.machines[index].process.take().expect("the node runs");
+        self.machines[index].statuses.clear();
+        process.storage.write_stop_record().expect("the marker directory works");
+        self.close_connections(index);
+        self.abandon_attempts(index)
+    }
+
     fn end_process(&mut self, index: usize) -> Result<(), Failure> {
         self.collect_counters(index)?;
         let machine = &mut self.machines[index];

@@ -2,6 +2,7 @@
 
 mod abandoned_moves;
 mod capacity;
+mod clean_stops;
 mod clock_jumps;
 mod closed_epochs;
 mod contention;
