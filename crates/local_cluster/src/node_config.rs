@@ -21,8 +21,15 @@ const MAX_SEED_COUNT: usize = 5;
 const MIN_DATA_LIMIT: u64 = 256 << 20;
 
 /// The first parts of override keys that are not relative to `[settings]`.
-const TOP_LEVEL_KEYS: [&str; 6] =
-    ["allow_counters_without_id", "limits", "log", "require_request_ids", "runtime", "settings"];
+const TOP_LEVEL_KEYS: [&str; 7] = [
+    "allow_counters_without_id",
+    "durable_marker",
+    "limits",
+    "log",
+    "require_request_ids",
+    "runtime",
+    "settings",
+];
 
 /// Returns the text of the configuration file of `node`, with the current fault rules.
 pub fn render_config(state: &ClusterState, layout: &Layout, node: NodeId) -> Result<String> {

@@ -55,6 +55,11 @@ pub struct ServerConfig {
     pub data_directory: PathBuf,
     /// Holds the marker that detects a rolled-back data directory. The default is in `/dev/shm`.
     pub marker_directory: Option<PathBuf>,
+    /// Whether a clean stop makes the marker count after a reboot, so that the node rejoins a bare majority without an
+    /// operator. It is off because a restored `marker_directory` would then lose acknowledged writes. Turn it on if that
+    /// directory is on a persistent volume that is never copied or restored. See `journal/clean-stops.md`.
+    #[serde(default)]
+    pub durable_marker: bool,
     /// The nodes to ask for the node list while this node has none.
     #[serde(default)]
     pub seeds: Vec<Seed>,
@@ -282,6 +287,12 @@ impl ServerConfig {
         check_directory("data_directory", &self.data_directory)?;
         match &self.marker_directory {
             Some(path) => check_directory("marker_directory", path),
+            None if self.durable_marker => Err(ConfigError::Invalid {
+                field: "marker_directory",
+                reason:
+                    "is required with durable_marker, because its default does not survive a reboot"
+                        .into(),
+            }),
             None => {
                 machine::check_default_marker_directory().map_err(|error| ConfigError::Invalid {
                     field: "marker_directory",

@@ -25,6 +25,11 @@ pub enum ServerError {
     /// The marker would be rolled back together with the data.
     #[error("marker_directory {0:?} must be outside data_directory")]
     MarkerInsideData(PathBuf),
+    /// A snapshot of the data volume would include the marker's stop record.
+    #[error(
+        "with durable_marker, marker_directory {0:?} must be on another file system than data_directory"
+    )]
+    DurableMarkerOnDataVolume(PathBuf),
     /// The data directory is of another cluster than the configured one.
     #[error("data_directory belongs to cluster {actual}, but cluster_id is {expected}")]
     ForeignDataDirectory {

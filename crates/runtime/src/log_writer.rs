@@ -1,17 +1,47 @@
 //! Syncs the write-ahead log on a thread of its own, so that a slow disk delays this node's votes and nothing else.
 
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use epochkv_node::{Batch, Storage, SyncedBatch};
 use epochkv_platform::clock::get_monotonic_us;
-use epochkv_storage::OsFileSystem;
+use epochkv_storage::{OsFileSystem, StorageError};
 
 use super::NodeHandle;
 use crate::ServerError;
 
 /// The count of syncs over which their duration is averaged.
 const MEAN_SYNC_COUNT: u64 = 8;
+
+/// The log thread's storage. It is absent after a failed sync and after the stop record, and no batch is synced then.
+#[derive(Clone)]
+pub struct SharedStorage(Arc<Mutex<Option<Storage<OsFileSystem>>>>);
+
+impl SharedStorage {
+    pub fn new(storage: Storage<OsFileSystem>) -> Self {
+        Self(Arc::new(Mutex::new(Some(storage))))
+    }
+
+    /// Returns `None` if the storage is absent.
+    fn persist_batch(&self, batch: Batch) -> Result<Option<SyncedBatch>, StorageError> {
+        let Ok(mut storage) = self.0.lock() else { return Ok(None) };
+        let result = storage.as_mut().map(|storage| storage.persist_batch(batch)).transpose();
+        result.inspect_err(|_| *storage = None)
+    }
+
+    /// Waits for the running sync, ends the log, and writes the marker's stop record.
+    pub fn write_stop_record(&self) {
+        let storage = self.0.lock().ok().and_then(|mut storage| storage.take());
+        match storage.map(Storage::write_stop_record) {
+            Some(Ok(())) => tracing::info!("the marker now counts after a reboot"),
+            Some(Err(error)) => {
+                tracing::warn!(%error, "the marker's stop record cannot be written, so a reboot makes the node unverified")
+            }
+            None => {}
+        }
+    }
+}
 
 /// The core loop's end of the log thread.
 pub struct LogWriter {
@@ -26,7 +56,7 @@ impl LogWriter {
     ///
     /// If that fails, the process must exit: after a failed sync, the kernel may report success for pages that it has dropped.
     pub fn new(
-        mut storage: Storage<OsFileSystem>,
+        storage: SharedStorage,
         handle: NodeHandle,
     ) -> (Self, impl FnOnce() -> Result<(), ServerError>) {
         let (batches, batch_receiver) = mpsc::channel();
@@ -34,7 +64,7 @@ impl LogWriter {
         let sync_batches = move || {
             for batch in batch_receiver {
                 let start_us = get_monotonic_us();
-                let synced = storage.persist_batch(batch)?;
+                let Some(synced) = storage.persist_batch(batch)? else { break };
                 let duration_us = get_monotonic_us() - start_us;
                 handle.get_request_metrics().record_sync(duration_us);
                 // The core thread reports its own end.

@@ -1,6 +1,8 @@
 //! Recovers the node from its disk and starts its threads.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::Thread;
 use std::time::Duration;
@@ -23,7 +25,7 @@ use super::core_driver::CoreDriver;
 use super::core_loop::CoreLoop;
 use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
-use super::log_writer::LogWriter;
+use super::log_writer::{LogWriter, SharedStorage};
 use super::machine_files::detect_moved_directory;
 use super::memory_monitor::MemoryMonitor;
 use super::memory_prefaulter::MemoryPrefaulter;
@@ -41,16 +43,26 @@ const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval between two updates of the position files. A rollback to a copy from within it is not exposed by them.
 const POSITION_UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The longest wait for the last update of the position files, so that a stalled state directory does not prevent an exit.
+/// The longest wait for the last update of the marker and the position files, so that a stalled disk does not prevent an exit.
 const FINAL_UPDATE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Updates the position files a last time when the server stops.
-struct FinalPositionUpdate(Arc<PositionRecorder<OsFileSystem>>);
+/// Updates the marker and the position files a last time when the server stops.
+struct FinalPositionUpdate {
+    recorder: Arc<PositionRecorder<OsFileSystem>>,
+    /// Present with `durable_marker`.
+    storage: Option<SharedStorage>,
+    handle: NodeHandle,
+}
 
 impl Drop for FinalPositionUpdate {
     fn drop(&mut self) {
-        let recorder = self.0.clone();
-        run_final_update(move || recorder.update_files());
+        let recorder = self.recorder.clone();
+        // A release below cluster version 5, which batches need too, would not erase the stop record.
+        let storage = self.storage.take().filter(|_| self.handle.supports_batches());
+        run_final_update(move || {
+            storage.inspect(SharedStorage::write_stop_record);
+            recorder.update_files();
+        });
     }
 }
 
@@ -62,7 +74,9 @@ fn run_final_update(update: impl FnOnce() + Send + 'static) {
         _ = sender.send(());
     });
     if receiver.recv_timeout(FINAL_UPDATE_TIMEOUT).is_err() {
-        tracing::warn!("the position files were not updated within {FINAL_UPDATE_TIMEOUT:?}");
+        tracing::warn!(
+            "the marker or the position files were not updated within {FINAL_UPDATE_TIMEOUT:?}"
+        );
     }
 }
 
@@ -84,7 +98,8 @@ pub fn start_runtime(
     let (jobs, job_receiver) = mpsc::channel();
     let settings = &config.runtime;
     let position_recorder = storage.get_position_recorder();
-    let (log_writer, sync_batches) = LogWriter::new(storage, handle.clone());
+    let storage = SharedStorage::new(storage);
+    let (log_writer, sync_batches) = LogWriter::new(storage.clone(), handle.clone());
     let core = CoreLoop {
         node,
         cluster_record,
@@ -128,7 +143,11 @@ pub fn start_runtime(
             std::thread::sleep(DIRECTORY_CHECK_INTERVAL);
         }
     })?;
-    let final_update = FinalPositionUpdate(position_recorder.clone());
+    let final_update = FinalPositionUpdate {
+        recorder: position_recorder.clone(),
+        storage: config.durable_marker.then_some(storage),
+        handle: handle.clone(),
+    };
     let (_, position_failure) = spawn_thread("position", move || {
         loop {
             std::thread::sleep(POSITION_UPDATE_INTERVAL);
@@ -162,6 +181,11 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     if canonical_markers.starts_with(&data_directory) {
         return Err(ServerError::MarkerInsideData(marker_directory));
     }
+    let get_device =
+        |path: &Path| path.metadata().map(|metadata| metadata.dev()).map_err(convert_error);
+    if config.durable_marker && get_device(&canonical_markers)? == get_device(&data_directory)? {
+        return Err(ServerError::DurableMarkerOnDataVolume(marker_directory));
+    }
     let name = machine::get_previous_marker_name(&config.cluster_name, &data_directory);
     let kernel_boot_id = machine::get_kernel_boot_id().map_err(convert_error)?;
     let boot = BootId(rand::random_range(1..=u64::MAX));
@@ -189,7 +213,7 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
         node.report_moved_directory();
     }
     let has_cluster = node.get_status().cluster_id.is_some();
-    let read_record = |directory: &std::path::Path| {
+    let read_record = |directory: &Path| {
         ClusterRecord::read(directory, config.id, &name, has_cluster).map_err(convert_error)
     };
     let mut record = read_record(&marker_directory)?;

@@ -1,5 +1,6 @@
 //! The main promises, on real processes under checked load. `tests/fault_suite` has the slower tests.
 
+mod clean_stops;
 mod confirm_disks;
 mod degraded_drain;
 mod markers;

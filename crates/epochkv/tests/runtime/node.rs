@@ -330,3 +330,11 @@ async fn commands_skip_an_emptied_endpoint() {
         assert!(output.status.success(), "{line}: {output:?}");
     }
 }
+
+#[test]
+fn durable_marker_is_refused_on_the_data_volume() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let lines = "durable_marker = true";
+    let mut command = create_node_command(directory.path(), ports.get_base_port(), lines);
+    check_failure(&mut command, 1, "must be on another file system than data_directory");
+}
