@@ -28,6 +28,8 @@ enum Rule {
     RecordIsNotErased,
     /// A mutant of `DurableMarker`: a start erases the record, but does not sync that.
     ErasureIsNotSynced,
+    /// A mutant of `DurableMarker`: a start erases the record, but not the marker of another machine.
+    ForeignMarkerIsNotErased,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -43,8 +45,12 @@ struct State {
     directory: Directory,
     last_version: u8,
     is_running: bool,
-    /// The version in the marker of the running kernel.
-    marker: Option<u8>,
+    /// Which of two machines has the volumes.
+    machine: bool,
+    /// The version in the marker and the machine whose running kernel wrote it, as a process reads them and as a power loss
+    /// can leave them.
+    marker: Option<(u8, bool)>,
+    synced_marker: Option<(u8, bool)>,
     /// The version in the stop record, as a process reads it and as a power loss can leave it.
     record: Option<u8>,
     synced_record: Option<u8>,
@@ -57,6 +63,8 @@ enum Event {
     CleanStop,
     Kill,
     Reboot,
+    /// The volumes are unmounted and attached to the other machine. Both kernels keep running.
+    MoveVolumes,
     Copy,
     Restore,
     StartWithAB,
@@ -72,18 +80,23 @@ impl State {
     /// Returns a running, trusted member.
     fn new() -> Self {
         let directory = Directory { version: 0, is_trusted: true, has_every_write: true };
-        Self { directory, is_running: true, marker: Some(0), ..Self::default() }
+        Self { directory, is_running: true, marker: Some((0, false)), ..Self::default() }
     }
 
     fn append_batch(&mut self) -> Option<()> {
         self.last_version = Some(self.last_version + 1).filter(|&next| next <= MAX_VERSION)?;
-        (self.directory.version, self.marker) = (self.last_version, Some(self.last_version));
+        (self.directory.version, self.marker) =
+            (self.last_version, Some((self.last_version, self.machine)));
         Some(())
     }
 
     fn start_process(&mut self, rule: Rule, reaches_ab: bool) -> Option<()> {
         let has_record = reaches_ab || !matches!(rule, Rule::Peers | Rule::PeersWithoutMarker);
-        let evidence = [self.marker, self.record.filter(|_| has_record)];
+        let own_marker = self.marker.filter(|&(_, machine)| machine == self.machine);
+        if own_marker.is_none() && rule != Rule::ForeignMarkerIsNotErased {
+            self.synced_marker = None;
+        }
+        let evidence = [own_marker.map(|(version, _)| version), self.record.filter(|_| has_record)];
         self.directory.is_trusted &= evidence.contains(&Some(self.directory.version));
         match rule {
             Rule::RecordIsNotErased => {}
@@ -106,7 +119,13 @@ impl State {
             }
             (Kill, true) => self.is_running = false,
             (Reboot, _) => {
-                (self.is_running, self.marker, self.record) = (false, None, self.synced_record)
+                self.synced_marker.take_if(|&mut (_, machine)| machine == self.machine);
+                (self.is_running, self.marker, self.record) =
+                    (false, self.synced_marker, self.synced_record)
+            }
+            (MoveVolumes, false) => {
+                (self.synced_marker, self.synced_record) = (self.marker, self.record);
+                self.machine = !self.machine;
             }
             (Copy, _) => self.copy = Some((self.directory, self.record)),
             (Restore, false) => {
@@ -133,8 +152,18 @@ impl State {
 
 /// Returns the count of reachable states, or a shortest execution that violates the invariant.
 fn search_states(rule: Rule) -> Result<usize, Vec<Event>> {
-    let events =
-        [CleanStop, Kill, Reboot, Copy, Restore, StartWithAB, StartWithDE, Confirm, WriteWithDE];
+    let events = [
+        CleanStop,
+        Kill,
+        Reboot,
+        MoveVolumes,
+        Copy,
+        Restore,
+        StartWithAB,
+        StartWithDE,
+        Confirm,
+        WriteWithDE,
+    ];
     let mut visited = FxHashSet::from_iter([State::new()]);
     let mut queue = VecDeque::from([(State::new(), Vec::new())]);
     while let Some((state, trace)) = queue.pop_front() {
@@ -177,6 +206,7 @@ fn every_other_rule_and_each_mutant_loses_a_write() {
         Rule::PeersWithoutMarker,
         Rule::RecordIsNotErased,
         Rule::ErasureIsNotSynced,
+        Rule::ForeignMarkerIsNotErased,
     ] {
         let trace = search_states(rule).expect_err(&format!("{rule:?} holds the invariant"));
         println!("{rule:?}: {trace:?}");

@@ -143,7 +143,7 @@ pub fn start_runtime(
             std::thread::sleep(DIRECTORY_CHECK_INTERVAL);
         }
     })?;
-    let final_update = FinalPositionUpdate {
+    let mut final_update = FinalPositionUpdate {
         recorder: position_recorder.clone(),
         storage: config.durable_marker.then_some(storage),
         handle: handle.clone(),
@@ -163,6 +163,8 @@ pub fn start_runtime(
         position_failure.boxed(),
     ];
     let failure = futures::future::select_all(failures).map(move |(error, ..)| {
+        // The failure may show that this process was resumed from an older memory image, whose marker a reboot must end.
+        final_update.storage = None;
         drop(final_update);
         error
     });

@@ -28,7 +28,7 @@ pub struct MarkedPosition {
 ///
 /// Its updates are not synced: the page cache keeps it current for as long as the kernel runs, so it
 /// counts only under the kernel boot ID that it was written with. A *stop record* states that no
-/// update is missing, which makes the marker count under any kernel until it is opened for writing.
+/// update is missing, which makes the marker count under any kernel until the next start erases it.
 pub struct Marker<F: FileSystem> {
     file: F::File,
     boot_hash: u128,
@@ -49,15 +49,28 @@ impl<F: FileSystem> Marker<F> {
             .then_some(MarkedPosition { log_id, position, fork_position, writer_hashes })
     }
 
-    /// Opens or creates the file `name`, whose position stays until the first write, and durably erases its stop record.
+    /// Opens or creates the file `name`, whose content stays until the first write.
     pub fn create(file_system: &F, name: &str, kernel_boot_id: &str) -> Result<Self> {
-        let mut file = file_system.create_file(name, Caching::Buffered)?;
-        // The size decides, not the content: an earlier process may have erased the record and crashed before its sync.
-        if file.get_size()? > STOP_RECORD_OFFSET {
-            file.write_at(STOP_RECORD_OFFSET, &[0; HEADER_SIZE])?;
-            file.sync_data()?;
-        }
+        let file = file_system.create_file(name, Caching::Buffered)?;
         Ok(Self { file, boot_hash: xxh3_128(kernel_boot_id.as_bytes()) })
+    }
+
+    /// Durably erases what counts under another kernel, which would not see this one's unsynced updates after a power loss:
+    /// the stop record, and the position from a machine that still runs. Call it before the log's first batch.
+    pub fn erase_foreign_records(&mut self) -> Result<()> {
+        let has_own_position = read_header(&self.file, MAGIC).is_ok_and(|fields| {
+            fields.is_some_and(|fields: [u64; 6]| {
+                fields[1..3] == self.list_fields(Default::default())[1..3]
+            })
+        });
+        let start_offset = if has_own_position { STOP_RECORD_OFFSET } else { 0 };
+        let size = self.file.get_size()?.min(2 * HEADER_SIZE as u64).saturating_sub(start_offset);
+        if size > 0 {
+            self.file.write_at(start_offset, &vec![0; size as usize])?;
+            // The content does not decide, because an earlier process may have erased it and crashed before its sync.
+            self.sync_data()?;
+        }
+        Ok(())
     }
 
     /// Records `marked`. Call it after the log's sync, before anything that depends on it leaves.

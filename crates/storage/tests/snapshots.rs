@@ -151,10 +151,10 @@ fn a_marker_counts_only_in_its_kernel_boot() {
 }
 
 #[test]
-fn stop_record_counts_under_another_kernel_until_the_marker_is_opened() {
+fn stop_record_counts_under_another_kernel_until_it_is_erased() {
     let marked = MarkedPosition { log_id: 7, position: 42, ..Default::default() };
     // The operation count places a crash of the first reopening process before each of its file operations.
-    for (seed, operation_count) in (0..64).zip((0..4).cycle()) {
+    for (seed, operation_count) in (0..64).zip((0..7).cycle()) {
         let disk = MemoryFileSystem::new();
         let mut marker = Marker::create(&disk, "node-1", "boot-a").unwrap();
         marker.write(marked).unwrap();
@@ -163,10 +163,11 @@ fn stop_record_counts_under_another_kernel_until_the_marker_is_opened() {
         disk.lose_power(seed);
         assert_eq!(Marker::read(&disk, "node-1", "boot-b"), Some(marked), "seed {seed}");
 
+        let erase_records = || Marker::create(&disk, "node-1", "boot-b")?.erase_foreign_records();
         disk.fail_after(Some(operation_count));
-        drop(Marker::create(&disk, "node-1", "boot-b"));
+        drop(erase_records());
         disk.fail_after(None);
-        Marker::create(&disk, "node-1", "boot-b").unwrap();
+        erase_records().unwrap();
         disk.lose_power(seed);
         assert_eq!(Marker::read(&disk, "node-1", "boot-c"), None, "seed {seed}");
     }

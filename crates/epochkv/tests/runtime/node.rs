@@ -338,3 +338,48 @@ fn durable_marker_is_refused_on_the_data_volume() {
     let mut command = create_node_command(directory.path(), ports.get_base_port(), lines);
     check_failure(&mut command, 1, "must be on another file system than data_directory");
 }
+
+#[test]
+fn durable_marker_is_refused_without_marker_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_node_command(directory.path(), 1, "durable_marker = true");
+    let path = directory.path().join("node.toml");
+    let text = std::fs::read_to_string(&path).unwrap().replace("marker_directory = 'markers'", "");
+    std::fs::write(path, text).unwrap();
+    check_failure(command.arg("--check"), 1, "is required with durable_marker");
+}
+
+#[tokio::test]
+async fn only_a_clean_stop_at_cluster_version_5_writes_a_stop_record() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let (markers, port) = (tempfile::tempdir_in("/dev/shm").unwrap(), ports.get_base_port());
+    std::os::unix::fs::symlink(markers.path(), directory.path().join("markers")).unwrap();
+    let admin = AdminClient::new(create_client_options(port)).unwrap();
+    let start_node = async || {
+        let mut command = create_node_command(directory.path(), port, "durable_marker = true");
+        let node = Process::spawn(command.stderr(Stdio::null()));
+        let has_status = async || admin.get_endpoints()[0].get_status().await.is_ok();
+        common::wait_until("the node answers", has_status).await;
+        node
+    };
+    let has_stop_record = || {
+        let paths = std::fs::read_dir(markers.path()).unwrap().map(|entry| entry.unwrap().path());
+        let mut contents = paths.filter_map(|path| std::fs::read(path).ok());
+        contents.any(|content| content.get(64..72) == Some(b"EPOCHSTP"))
+    };
+    // A node without a cluster has version 4.
+    assert!(start_node().await.stop(Signal::TERM).await.success());
+    assert!(!has_stop_record());
+
+    let mut node = start_node().await;
+    initialize_cluster(&admin, None).await.unwrap();
+    let client = Client::connect(create_client_options(port)).await.unwrap();
+    client.put("key", "value").await.unwrap();
+    assert!(node.stop(Signal::TERM).await.success());
+    assert!(has_stop_record());
+
+    let mut node = start_node().await;
+    std::fs::rename(directory.path().join("data"), directory.path().join("moved")).unwrap();
+    assert!(!node.wait_for_exit().await.success());
+    assert!(!has_stop_record());
+}

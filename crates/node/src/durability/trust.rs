@@ -185,7 +185,9 @@ pub(super) fn assess_boot<F: FileSystem>(
         // The earlier marker stays, for the directory that should have been mounted.
         DiskTrust::Unusable => boot.0,
     };
-    let marker = Marker::create(&directory, &format_marker_name(own_id, log_id), kernel_boot_id)?;
+    let mut marker =
+        Marker::create(&directory, &format_marker_name(own_id, log_id), kernel_boot_id)?;
+    marker.erase_foreign_records()?;
     let continued = marked.filter(|_| trust == DiskTrust::Trusted);
     let fork_position = continued.map_or(recovered.position, |marked| marked.fork_position);
     let marked = MarkedPosition { log_id, fork_position, ..recovered };

@@ -3,7 +3,7 @@
 use epochkv_consensus::BootId;
 use epochkv_control::{ClusterVersion, NodeInfo};
 use epochkv_node::{NodeConfig, PositionFiles, Time, open_node, open_node_with_position_files};
-use epochkv_storage::{FileSystem, MemoryFileSystem};
+use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem};
 
 use super::{CREATED_AT_MS, Process, create_node_info, create_put};
 
@@ -192,4 +192,40 @@ fn failed_state_directory_does_not_stop_the_node() {
     assert!(!is_rolled_back(&data, &state));
     state.fail_after(None);
     assert!(state.list_files().unwrap().is_empty());
+}
+
+/// The marker's volume moves from a machine that keeps running to one that loses power, and back.
+#[test]
+fn copy_is_not_trusted_on_the_machine_that_the_marker_has_left() {
+    for (seed, has_stop_record) in (0..32).zip([false, true].into_iter().cycle()) {
+        let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+        let process = Process::initialize(&data, &marker);
+        let config = NodeConfig {
+            cluster_name: "cluster".into(),
+            supported_version: epochkv_control::ClusterVersion::LATEST,
+            info: create_node_info(),
+            seeds: Vec::new(),
+            settings: Default::default(),
+        };
+        let now = process.now;
+        if has_stop_record {
+            process.storage.write_stop_record().unwrap();
+        }
+        // The volume is unmounted.
+        for name in marker.list_files().unwrap() {
+            marker.open_file(&name, Caching::Buffered).unwrap().sync_data().unwrap();
+        }
+        marker.sync_directory().unwrap();
+        let older_copy = data.create_deep_copy();
+
+        let location = (marker.clone(), "marker", "other-kernel");
+        let (node, storage, worker) = open_node(config, BootId(2), data, location, now).unwrap();
+        let mut process = Process { node, storage, worker, now };
+        assert_eq!(process.get_counter("boot_trusted"), u64::from(has_stop_record));
+        (1..=3).for_each(|number| drop(process.run_step([create_put(number)])));
+        marker.lose_power(seed);
+
+        let process = Process::start(3, &older_copy, &marker);
+        assert_eq!(process.get_counter("boot_trusted"), 0, "seed {seed}");
+    }
 }
