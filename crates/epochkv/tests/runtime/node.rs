@@ -346,7 +346,7 @@ fn durable_marker_is_refused_without_marker_directory() {
     let path = directory.path().join("node.toml");
     let text = std::fs::read_to_string(&path).unwrap().replace("marker_directory = 'markers'", "");
     std::fs::write(path, text).unwrap();
-    check_failure(command.arg("--check"), 1, "is required with durable_marker");
+    check_failure(command.arg("--check"), 2, "is required with durable_marker");
 }
 
 #[tokio::test]

@@ -134,9 +134,9 @@ impl Checkpointer {
         self.trigger.record_state(memory, is_disk_full, max_log_bytes);
         self.obsolete.update_limit(memory.stored_bytes, is_disk_full, max_log_bytes);
         let limit_bytes = self.trigger.get_limit_bytes(context.get_own_id());
-        // Increments repeat some writes, and hold request records.
+        // Increments count threefold, because their scans and syncs take longer than their writes.
         let checkpoint_bytes = match self.writes_increments(context) {
-            true => memory.stored_bytes.min(2 * (limit_bytes + self.replaced_bytes)),
+            true => 3 * memory.stored_bytes.min(2 * (limit_bytes + self.replaced_bytes)),
             false => memory.stored_bytes,
         };
         let total_bytes = context.log.get_total_bytes();
@@ -144,9 +144,11 @@ impl Checkpointer {
         if now_us >= sampled_at_us + 1_000_000 {
             let log_bytes_per_s =
                 (total_bytes - sampled_bytes) as f64 * 1e6 / (now_us - sampled_at_us) as f64;
-            self.snapshot_bytes_per_s = (log_bytes_per_s
-                * (1.0 + 1.5 * checkpoint_bytes as f64 / limit_bytes as f64))
-                as u64;
+            let bytes_per_s =
+                log_bytes_per_s * (1.0 + 1.5 * checkpoint_bytes as f64 / limit_bytes as f64);
+            // The log also grows less because a backlog has limited the writes.
+            self.snapshot_bytes_per_s =
+                (bytes_per_s as u64).max(self.snapshot_bytes_per_s / 10 * 9);
             self.rate_sample = (now_us, total_bytes);
         }
         let (log_bytes, excess_bytes) =
