@@ -6,7 +6,7 @@
 
 use super::id_removal::IdRemoval;
 use super::key_table::PurgeState;
-use super::table::section_tags;
+use super::table::{StoreTable, section_tags};
 use super::{Store, TABLE_COUNT};
 use crate::codec::{DecodeError, Reader, Writer};
 use crate::packed_map::{Entry, PackedMap, PageCursor};
@@ -53,6 +53,15 @@ impl Store {
     /// Imports the next chunk: of a full export into `Store::new(0)`, or of a delta into an older
     /// copy of the same range. After an error the store holds a part of the chunk.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
+        self.read_chunk(chunk, |table, entries| table.load_entries(entries))
+    }
+
+    /// Imports the store-wide fields of `chunk`, and passes each run of records to `handle_entries` with its table.
+    pub(super) fn read_chunk<'a>(
+        &mut self,
+        chunk: &'a [u8],
+        mut handle_entries: impl FnMut(&mut dyn StoreTable, &[Entry<'a>]),
+    ) -> Result<(), DecodeError> {
         let mut reader = Reader(chunk);
         match reader.read_byte().ok_or(DecodeError::Malformed("chunk header"))? {
             FORMAT_VERSION => {}
@@ -103,7 +112,7 @@ impl Store {
                         .ok_or(DecodeError::Malformed("section tag"))?;
                     read_entries(&mut reader, |entry| table.is_valid_entry(entry), &mut entries)
                         .ok_or(DecodeError::Malformed("table records"))?;
-                    table.load_entries(&entries);
+                    handle_entries(table, &entries);
                 }
             }
         }

@@ -4,6 +4,7 @@ mod batch_execution;
 mod change_scan;
 mod chunks;
 mod deadline_index;
+mod delta_merge;
 mod entry_table;
 mod execution;
 mod expired_intervals;

@@ -75,20 +75,39 @@ pub(super) fn load_file<F: FileSystem>(
 fn load_snapshot<F: FileSystem>(
     (header, mut chunks): (SnapshotHeader, SnapshotChunks<F>),
 ) -> Result<LoadedFile, OpenError> {
-    let mut content = None;
-    for index in 0..=chunks.get_increment_count() {
+    let (mut content, mut delta_chunks) = (None, Vec::new());
+    let increment_count = chunks.get_increment_count();
+    for index in increment_count.min(1)..=increment_count {
         chunks.select_section(index);
-        content = content.map(SnapshotContent::into_records);
+        // An increment's header and entries replace the previous ones.
+        content = None;
         for chunk in &mut chunks {
             let bytes = chunk?;
             let (chunk, rest) = postcard::take_from_bytes(&bytes)?;
-            add_chunk(&mut content, chunk)?;
+            match chunk {
+                SnapshotChunk::Replica(SnapshotPart::State(state)) if index > 0 => {
+                    delta_chunks.push(state)
+                }
+                chunk => add_chunk(&mut content, chunk)?,
+            }
             if let Some(SnapshotContent::RemovedRange(removed)) = &mut content
                 && !rest.is_empty()
             {
                 removed.split = Some(postcard::from_bytes(rest)?);
             }
         }
+    }
+    if let Some(store) = content.as_mut().and_then(SnapshotContent::find_store_mut)
+        && increment_count > 0
+    {
+        chunks.select_section(0);
+        let find_state = |chunk: Result<Vec<u8>, _>| match postcard::from_bytes(&chunk?)? {
+            SnapshotChunk::Replica(SnapshotPart::State(state)) => Ok(Some(state)),
+            _ => Ok::<_, OpenError>(None),
+        };
+        let base_chunks = chunks.by_ref().map(find_state).filter_map(Result::transpose);
+        let convert_error = |error| SnapshotError::from(error).into();
+        *store = Store::from_export_and_deltas(base_chunks, &delta_chunks, convert_error)?;
     }
     let content = Some(content.ok_or(SnapshotError::Incomplete)?);
     let appended_size = (chunks.get_increment_count() > 0).then(|| chunks.get_file_size());

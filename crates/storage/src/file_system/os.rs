@@ -210,7 +210,9 @@ impl FileSystem for OsFileSystem {
     }
 
     fn get_reader_count(&self) -> usize {
-        std::thread::available_parallelism().map_or(1, |count| count.get().min(MAX_READER_COUNT))
+        // A reader waits for the disk for part of its time.
+        std::thread::available_parallelism()
+            .map_or(1, |count| (2 * count.get()).min(MAX_READER_COUNT))
     }
 
     fn generate_salt(&self) -> u64 {
