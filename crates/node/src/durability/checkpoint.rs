@@ -23,7 +23,8 @@ const MIN_SNAPSHOT_BYTES_PER_S: u64 = 4 << 20;
 const MAX_JOB_DURATION_S: f64 = 4.0;
 /// A job's rate is fixed at its start, so it must end before a burst at this rate adds `max_log_bytes` to the log.
 const BURST_LOG_BYTES_PER_S: f64 = (128 << 20) as f64;
-/// The jobs of a checkpoint that appends to every file. Fewer would make its progress too coarse to regulate the writes.
+/// The jobs of a checkpoint that appends to every file. Each waits for two cycles of the core, and keeps the pages of its
+/// replicas while writes replace them.
 const TARGET_JOB_COUNT: u64 = 32;
 const RETRY_INTERVAL_US: u64 = 5_000_000;
 /// The interval between two searches for files to write, each of which visits every range.
@@ -252,8 +253,9 @@ impl Checkpointer {
         let find_appendable_header =
             |id| self.files.get(&id).copied().filter(|_| writes_increments);
         let stored_bytes = ranges.get_totals().get_memory_use().stored_bytes;
+        // Increments imply free space for several logs, which the group needs if the worker replaces its files.
         let group_bytes =
-            (stored_bytes / TARGET_JOB_COUNT).min(context.get_settings().max_range_bytes);
+            (stored_bytes / TARGET_JOB_COUNT).min(context.get_settings().max_log_bytes);
         let Some(FileGroup { files, total_bytes }) = (checkpoint.pending_files).take_group(
             ranges,
             group_bytes,
