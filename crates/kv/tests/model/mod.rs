@@ -171,16 +171,21 @@ proptest! {
         let mut generator = Generator::new(seed);
         let (mut store, mut follower) = (Store::new(3), Store::new(3));
         let mut delta_count = 0;
+        let (mut base_chunks, mut delta_chunks) = (Vec::from_iter(store.clone().into_chunks(None)), Vec::new());
         for count in [0, 3000, 50, 500, 200, 2000, 1, 300] {
             let since_s = generator.floor_s;
             advance_store(&mut store, &mut generator, count);
             if store.can_export_since(since_s) {
                 delta_count += 1;
                 load_chunks(&mut follower, &store, Some(since_s));
+                delta_chunks.extend(store.clone().into_chunks(Some(since_s)));
             } else {
                 follower = Store::new(0);
                 load_chunks(&mut follower, &store, None);
+                (base_chunks, delta_chunks) = (store.clone().into_chunks(None).collect(), Vec::new());
             }
+            let merged = Store::from_export_and_deltas(base_chunks.iter().cloned().map(Ok), &delta_chunks, |error| error);
+            assert_equal_stores(&merged.unwrap(), &store);
             assert_equal_stores(&follower, &store);
             assert_eq!(follower.can_export_since(since_s), store.can_export_since(since_s));
             std::mem::swap(&mut store, &mut follower);
