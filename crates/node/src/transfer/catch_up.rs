@@ -214,7 +214,7 @@ impl CatchUp {
     }
 
     /// Returns the named member among `donors` that would end a full image first. A link carries one window per round trip,
-    /// so a rebuild needs all of them.
+    /// so a rebuild needs all of them, unless one is in its own region.
     fn find_fastest_donor(
         &self,
         donors: &[NodeId],
@@ -227,9 +227,9 @@ impl CatchUp {
                 .is_some_and(|index| self.epoch.get_member(index).boot.is_some())
         };
         donors.iter().copied().filter(is_named).min_by_key(|node| {
-            let (_, round_trip_us) = context.get_distance(*node);
-            (queued_counts.get(node).unwrap_or(&0) + 1)
-                * (u64::from(round_trip_us) + WINDOW_DELAY_US)
+            let (is_remote, round_trip_us) = context.get_distance(*node);
+            let image_count = queued_counts.get(node).unwrap_or(&0) + 1;
+            (is_remote, image_count * (u64::from(round_trip_us) + WINDOW_DELAY_US))
         })
     }
 
