@@ -69,15 +69,13 @@ because `print_line` escapes line breaks.
 
 ## Evidence
 
-The status text is in this release. **`durable_marker` and the checks below are only on the branch `h-reboots`**, because nobody but their author has tested the changed trust rule.
-
 `crates/model_check/src/clean_stops.rs` is an abstract model of C's evidence, with up to 7 starts, confirmations and writes. It runs no production code, and omits the evidence that only lowers trust.
 In the real system, a reboot before the last start removes the marker that would expose these rollbacks.
 
 | Rule | Result, with a shortest violation |
 |---|---|
-| No stop record | Holds in 938 states, and needs an operator |
-| A record that is never restored | Holds in 5,180 states, and needs no operator |
+| No stop record | Holds in 7,750 states, and needs an operator |
+| A record that is never restored | Holds in 45,504 states, and needs no operator |
 | A record in a restorable directory | Stop, copy, start, write, stop, restore, start |
 | A token at A and B | Stop, copy, start with D and E, write, kill, restore, start with A and B |
 | The same without a marker | The same, with a confirmation before the write |
@@ -93,3 +91,17 @@ In the real system, a reboot before the last start removes the marker that would
 | Any position matches the marker | The process test and the script with a copy |
 
 The first form of the script with a copy passed with every mutant. It had one seed and only a power loss as its second stop. It now has 16 seeds and both kinds of stop.
+
+## Review
+
+A model that had not written the rule reviewed it. The argument for the default holds, and so does the rule on one machine. It found two faults, both fixed.
+
+1. **A marker that returns to a running machine.** The model had one machine, and a reboot ended its marker. A pod's volume has several. C stops on machine 1, its data is copied, it starts on
+   machine 2 and acknowledges a write, and machine 2 loses power. The start had synced only the erasure of the stop record, so the volume still has machine 1's position under machine 1's kernel.
+   Back there, the copy is trusted, although the marker's volume was never restored. The same holds for any persistent `marker_directory`, without the setting.
+   A start now also erases another kernel's position, in the same sync. With two machines, the model finds that execution for the old rule, and none for the new one.
+   `copy_is_not_trusted_on_the_machine_that_the_marker_has_left` is the test.
+2. **A process that exited on a failure wrote a stop record.** One such failure is the discovery that it was resumed from an older memory image, whose documented remedy is a reboot that ends the marker.
+   Only a requested stop writes the record now.
+
+New process tests cover that, the gate on version 5, and the setting without `marker_directory`. Still untested: a real reboot or pod, a stop record whose write fails or stalls, and the cost of a marker on a disk.
