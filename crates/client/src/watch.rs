@@ -70,13 +70,23 @@ impl WatchConnections {
                 .get_or_try_init(|| self.connector.connect_with_windows(address, windows));
             let mut stub = KeyValueClient::new(channel.await?.clone())
                 .max_decoding_message_size(MAX_RESPONSE_SIZE);
-            let responses = stub.watch(request).await?.into_inner();
+            let responses = stub.watch(request).await.map_err(convert_start_error)?.into_inner();
             let mut call =
                 Call { address: address.to_owned(), connection: connection.clone(), responses };
             let response = call.receive_response().await?;
             Ok((call, response))
         };
         start.await.inspect_err(|_| self.retire_connection(address, &connection))
+    }
+}
+
+/// A node of release 0.3.0 refuses the call without a message.
+fn convert_start_error(status: tonic::Status) -> Error {
+    match status.code() {
+        tonic::Code::Unimplemented => {
+            Refusal::invalid("the node's release has no watches; upgrade all nodes").into()
+        }
+        _ => status.into(),
     }
 }
 

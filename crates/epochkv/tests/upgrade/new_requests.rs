@@ -20,6 +20,7 @@ async fn transactions_deadlines_and_holds_are_refused_before_the_upgrade_ends() 
             "put leg/1 4 --ttl 15m",
             "expire leg/1 15m",
             "hold create hold leg/1 1 --ttl 15m",
+            "watch leg/1",
         ] {
             let output = Release::Current.try_line(&cluster, line).await;
             assert_eq!(output.status.code(), Some(3), "{line}: {output:?}");
