@@ -206,6 +206,19 @@ fn increments_continue_across_restarts_and_epochs() {
 }
 
 #[test]
+fn start_takes_each_key_from_its_last_increment() {
+    let mut fixture = Fixture::new();
+    for increment_count in 1..=3 {
+        // The new key follows those of the base.
+        let writes = [0, KEY_COUNT].map(|index| fixture.create_write(index, false));
+        fixture.run_step(writes);
+        fixture.write_until_checkpoint();
+        assert_eq!(fixture.count_increments(), increment_count);
+    }
+    fixture.check_restart();
+}
+
+#[test]
 fn cluster_version_4_gets_no_increment() {
     let mut fixture = Fixture::with_version(ClusterVersion::V4);
     fixture.write_until_checkpoint();
