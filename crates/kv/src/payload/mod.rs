@@ -5,6 +5,7 @@
 //! bytes, so this encoding is part of the disk format.
 
 mod condition_digest;
+mod settle;
 mod steps;
 mod transaction;
 
@@ -20,10 +21,11 @@ use crate::{
 };
 use condition_digest::ConditionDigest;
 pub use condition_digest::encode_command_with_digest;
+pub use settle::encode_settle;
 pub(crate) use steps::BatchView;
 pub use steps::encode_batch;
+pub use transaction::encode_part;
 pub(crate) use transaction::{EncodedKeys, PartOperationView, PartView};
-pub use transaction::{encode_part, encode_settle};
 
 const KIND_MASK: u8 = 0x0f;
 const PUT: u8 = 0;
@@ -237,7 +239,7 @@ pub(crate) enum PayloadView<'a> {
     Command(CommandView<'a>),
     Batch(BatchView<'a>),
     Part(PartView<'a>),
-    Settle(&'a [u8], Box<Settle>),
+    Settle(&'a [u8], Settle),
 }
 
 impl<'a> PayloadView<'a> {
@@ -251,10 +253,7 @@ impl<'a> PayloadView<'a> {
             [tag, ..] if tag & KIND_MASK == PART => {
                 Some(Self::Part(PartView::read(key, id, reader)?))
             }
-            [SETTLE, rest @ ..] => match postcard::take_from_bytes(rest) {
-                Ok((settle, [])) => Some(Self::Settle(key, settle)),
-                _ => None,
-            },
+            [SETTLE, rest @ ..] => Some(Self::Settle(key, settle::read_settle(Reader(rest))?)),
             _ => CommandView::read(key, id, reader).map(Self::Command),
         }
     }

@@ -1,8 +1,7 @@
-//! The encodings of a part and of a `Settle`.
+//! The encoding of a part.
 //!
 //! ```text
-//! part:   key | request ID | PART and flags | attempt, if any | fingerprint (u64) | count | other keys | steps
-//! settle: key | empty request ID | SETTLE | postcard encoding
+//! key | request ID | PART and flags | attempt, if any | fingerprint (u64) | count | other keys | steps
 //! ```
 //!
 //! The steps of a part have no request IDs, and their flag is `is_required`.
@@ -10,12 +9,10 @@
 use smallvec::SmallVec;
 
 use super::steps::{encode_steps, read_steps};
-use super::{
-    Change, KIND_MASK, OperationView, PART, SETTLE, append_postcard, encode_header, read_operation,
-};
+use super::{Change, KIND_MASK, OperationView, PART, encode_header, read_operation};
 use crate::codec::{Reader, Writer, select_flag};
 use crate::request_id::EncodedId;
-use crate::{Attempt, MAX_KEY_SIZE, Part, Settle};
+use crate::{Attempt, MAX_KEY_SIZE, Part};
 
 const ATTEMPT_FLAG: u8 = 0x10;
 const RETURNS_VALUES_FLAG: u8 = 0x20;
@@ -37,13 +34,6 @@ pub fn encode_part(part: &Part, output: &mut Vec<u8>) {
         part.operations.iter().map(|item| (item.is_required, None, &item.operation)),
         output,
     );
-}
-
-/// Appends the payload of `settle` on `key` to `output`.
-pub fn encode_settle(key: &[u8], settle: &Settle, output: &mut Vec<u8>) {
-    encode_header(key, &[], output);
-    output.push(SETTLE);
-    append_postcard(settle, output);
 }
 
 /// A [`Part`] that borrows from its payload.

@@ -94,7 +94,7 @@ pub struct PartOperation {
 }
 
 /// Logs what a replica has learned about the attempts on one key. A duplicate or a late one is harmless.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settle {
     /// Outcomes for queued parts. A part keeps its first outcome.
     pub outcomes: Vec<(Attempt, AttemptOutcome)>,
