@@ -41,9 +41,9 @@ pub use payload::{
     find_encoded_expiry_s, get_encoded_key, visit_encoded_durations,
 };
 pub use queue::{
-    AttemptKnowledge, AttemptOutcomes, AttemptStatus, BorrowedKeys, DrainedEntries,
-    EntryEvaluation, EntryNumber, InlineKey, KeyQueue, PartHeader, QueueEntry, QueueEvaluator,
-    QueueEvent, QueueView, RetainedOutcome, ViewEntry, ViewPosition, Vote, evaluate_queue,
+    AttemptKnowledge, AttemptOutcomes, AttemptStatus, DrainedEntries, EntryEvaluation, EntryNumber,
+    InlineKey, KeyQueue, PartHeader, QueueEntry, QueueEvaluator, QueueEvent, QueueView,
+    RetainedOutcome, ViewEntry, ViewPosition, Vote, evaluate_queue,
 };
 pub use records::parse_counter;
 pub use removal::{
@@ -64,9 +64,10 @@ pub use store::{
     is_id_in_sets, prefetch_accesses,
 };
 pub use transaction::{
-    Attempt, AttemptOutcome, EncodedAttempt, MAX_PART_RESULT_BYTES, MAX_READ_OPERATION_COUNT,
-    MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_OPERATION_COUNT,
-    MAX_TRANSACTION_RESULT_BYTES, OperationResult, Part, PartAnswer, PartOperation, Settle,
-    Transaction, TransactionOperation, TransactionResult, TransactionStatus,
+    Attempt, AttemptOutcome, EncodedAttempt, EncodedKeys, KeyList, MAX_PART_RESULT_BYTES,
+    MAX_READ_OPERATION_COUNT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEY_BYTES,
+    MAX_TRANSACTION_OPERATION_COUNT, MAX_TRANSACTION_RESULT_BYTES, OperationResult, Part,
+    PartAnswer, PartOperation, Settle, Transaction, TransactionOperation, TransactionResult,
+    TransactionStatus,
 };
 pub use validation::{InvalidCommand, validate_key, validate_lifetime};

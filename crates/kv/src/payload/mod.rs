@@ -25,7 +25,7 @@ pub use settle::encode_settle;
 pub(crate) use steps::BatchView;
 pub use steps::encode_batch;
 pub use transaction::encode_part;
-pub(crate) use transaction::{EncodedKeys, PartOperationView, PartView};
+pub(crate) use transaction::{PartOperationView, PartView};
 
 const KIND_MASK: u8 = 0x0f;
 const PUT: u8 = 0;

@@ -1,7 +1,7 @@
 //! The encoding of a part.
 //!
 //! ```text
-//! key | request ID | PART and flags | attempt, if any | fingerprint (u64) | count | other keys | steps
+//! key | request ID | PART and flags | attempt, if any | fingerprint (u64) | size | other keys | steps
 //! ```
 //!
 //! The steps of a part have no request IDs, and their flag is `is_required`.
@@ -12,7 +12,7 @@ use super::steps::{encode_steps, read_steps};
 use super::{Change, KIND_MASK, OperationView, PART, encode_header, read_operation};
 use crate::codec::{Reader, Writer, select_flag};
 use crate::request_id::EncodedId;
-use crate::{Attempt, MAX_KEY_SIZE, Part};
+use crate::{Attempt, EncodedKeys, Part};
 
 const ATTEMPT_FLAG: u8 = 0x10;
 const RETURNS_VALUES_FLAG: u8 = 0x20;
@@ -28,8 +28,7 @@ pub fn encode_part(part: &Part, output: &mut Vec<u8>) {
     );
     output.extend(part.attempt.into_iter().flat_map(Attempt::encode));
     output.write_slice(&part.fingerprint.to_le_bytes());
-    output.write_varint(part.other_keys.len() as u64);
-    part.other_keys.iter().for_each(|key| output.write_sized(key));
+    output.write_sized(part.other_keys.get_bytes());
     encode_steps(
         part.operations.iter().map(|item| (item.is_required, None, &item.operation)),
         output,
@@ -48,25 +47,6 @@ pub(crate) struct PartView<'a> {
     pub operations: SmallVec<[PartOperationView<'a>; 1]>,
 }
 
-/// A valid sequence of keys, each with its size. Most uses of a part do not need them.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct EncodedKeys<'a>(pub &'a [u8]);
-
-impl<'a> EncodedKeys<'a> {
-    fn read(reader: &mut Reader<'a>) -> Option<Self> {
-        let (count, bytes) = (reader.read_varint()?, reader.0);
-        for _ in 0..count {
-            reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE)?;
-        }
-        Some(Self(&bytes[..bytes.len() - reader.0.len()]))
-    }
-
-    pub fn iter_keys(self) -> impl Iterator<Item = &'a [u8]> {
-        let mut reader = Reader(self.0);
-        std::iter::from_fn(move || reader.read_sized())
-    }
-}
-
 pub(crate) struct PartOperationView<'a> {
     pub change: Change<'a>,
     pub is_required: bool,
@@ -82,7 +62,8 @@ impl<'a> PartView<'a> {
             if tag & ATTEMPT_FLAG == 0 { None } else { Some(Attempt::read(&mut reader)?) };
         let fingerprint = u64::from_le_bytes(reader.read_array()?);
         let returns_values = tag & RETURNS_VALUES_FLAG != 0;
-        let (other_keys, operations) = (EncodedKeys::read(&mut reader)?, SmallVec::new());
+        let (other_keys, operations) =
+            (EncodedKeys::from_bytes(reader.read_sized()?)?, SmallVec::new());
         let mut part =
             Self { key, id, attempt, fingerprint, returns_values, other_keys, operations };
         read_steps(reader, |is_required, mut body| {

@@ -21,8 +21,10 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::key_state::KeyState;
-use crate::payload::{EncodedKeys, PartView, PayloadView};
-use crate::{Attempt, AttemptOutcome, CommandTime, ReadResult, WriteResult, prefetch_value};
+use crate::payload::{PartView, PayloadView};
+use crate::{
+    Attempt, AttemptOutcome, CommandTime, EncodedKeys, ReadResult, WriteResult, prefetch_value,
+};
 pub use evaluator::{EntryEvaluation, QueueEvaluator};
 pub use view::{QueueView, ViewEntry, ViewPosition};
 pub use votes::{AttemptKnowledge, AttemptStatus, Vote};
@@ -95,9 +97,6 @@ fn deserialize_payload<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc
     Bytes::deserialize(deserializer).map(|payload| payload[..].into())
 }
 
-/// The keys of the other parts, in a payload.
-pub type BorrowedKeys<'a> = SmallVec<[&'a [u8]; 12]>;
-
 /// What a replica needs to send the vote and the results of a part.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PartHeader<Keys = Vec<Bytes>> {
@@ -111,11 +110,11 @@ pub struct PartHeader<Keys = Vec<Bytes>> {
     pub is_read_part: bool,
 }
 
-impl<'a> PartHeader<BorrowedKeys<'a>> {
+impl<'a> PartHeader<EncodedKeys<'a>> {
     pub(crate) fn from_part(part: &PartView<'a>) -> Option<Self> {
         Some(Self {
             attempt: part.attempt?,
-            other_keys: part.other_keys.iter_keys().collect(),
+            other_keys: part.other_keys,
             returns_values: part.returns_values,
             is_read_part: part.id.is_none(),
         })
@@ -123,7 +122,7 @@ impl<'a> PartHeader<BorrowedKeys<'a>> {
 
     pub(crate) fn copy_keys(self) -> PartHeader {
         let Self { attempt, other_keys, returns_values, is_read_part } = self;
-        let other_keys = other_keys.into_iter().map(Bytes::copy_from_slice).collect();
+        let other_keys = other_keys.copy_keys();
         PartHeader { attempt, other_keys, returns_values, is_read_part }
     }
 }
@@ -182,7 +181,7 @@ impl QueueEntry {
     }
 
     /// Like [`Self::find_part_header`], without a copy of the keys.
-    pub fn borrow_part_header(&self) -> Option<PartHeader<BorrowedKeys<'_>>> {
+    pub fn borrow_part_header(&self) -> Option<PartHeader<EncodedKeys<'_>>> {
         let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
         PartHeader::from_part(&part)
     }

@@ -20,11 +20,11 @@ use smallvec::SmallVec;
 use super::table::{StoreTable, section_tags};
 use crate::codec::{Reader, Writer};
 use crate::packed_map::{Entry, KeyBuffer, PackedMap, Page};
-use crate::payload::{EncodedKeys, PayloadView};
+use crate::payload::PayloadView;
 use crate::queue::IdState;
 use crate::{
-    Attempt, AttemptOutcome, EntryNumber, InlineKey, MAX_KEY_SIZE, QueueEntry, RestoredRecord,
-    RetainedOutcome,
+    Attempt, AttemptOutcome, EncodedKeys, EntryNumber, InlineKey, MAX_KEY_SIZE, QueueEntry,
+    RestoredRecord, RetainedOutcome,
 };
 
 /// What an entry counts for beside its key and its value's contents. Like the next constant, it is near the true size.
@@ -68,7 +68,7 @@ impl TableValue for QueueEntry {
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct StoredOutcome {
     pub outcome: AttemptOutcome,
-    /// Each with its size.
+    /// The bytes of [`EncodedKeys`].
     other_keys: SmallVec<[u8; 80]>,
 }
 
@@ -77,14 +77,8 @@ impl StoredOutcome {
         Self { outcome, other_keys: SmallVec::from_slice(other_keys.0) }
     }
 
-    /// Iterates over the keys. A malformed one is `None`.
-    fn iter_keys(&self) -> impl Iterator<Item = Option<&[u8]>> {
-        let mut reader = Reader(&self.other_keys);
-        std::iter::from_fn(move || (!reader.0.is_empty()).then(|| reader.read_sized()))
-    }
-
     pub fn decode(&self) -> RetainedOutcome {
-        let other_keys = self.iter_keys().flatten().map(Bytes::copy_from_slice).collect();
+        let other_keys = EncodedKeys(&self.other_keys).copy_keys();
         RetainedOutcome { outcome: self.outcome, other_keys }
     }
 }
@@ -97,7 +91,7 @@ impl TableValue for StoredOutcome {
     }
 
     fn is_valid(&self) -> bool {
-        self.iter_keys().all(|key| key.is_some_and(|key| key.len() <= MAX_KEY_SIZE))
+        EncodedKeys::from_bytes(&self.other_keys).is_some()
     }
 }
 

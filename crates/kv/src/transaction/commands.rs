@@ -4,8 +4,8 @@ use bytes::Bytes;
 use epochkv_types::{BootId, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Operation;
 use crate::codec::{Reader, Writer};
+use crate::{KeyList, Operation};
 
 /// The bytes of an [`Attempt`], which sort as the attempts do.
 pub type EncodedAttempt = [u8; 24];
@@ -75,7 +75,7 @@ pub struct Part {
     /// transaction on one key, which executes like a plain write.
     pub attempt: Option<Attempt>,
     /// The keys of the other parts. A read part omits them.
-    pub other_keys: Vec<Bytes>,
+    pub other_keys: KeyList,
     /// The hash of the whole transaction.
     pub fingerprint: u64,
     /// Whether the origin waits for the results of the operations.

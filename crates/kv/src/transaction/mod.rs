@@ -2,6 +2,7 @@
 
 mod answer;
 mod commands;
+mod key_list;
 mod results;
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ pub use answer::{
     MAX_TRANSACTION_RESULT_BYTES, OperationResult, PartAnswer, TransactionResult, TransactionStatus,
 };
 pub use commands::{Attempt, AttemptOutcome, EncodedAttempt, Part, PartOperation, Settle};
+pub use key_list::{EncodedKeys, KeyList};
 pub use results::MAX_PART_RESULT_BYTES;
 pub(crate) use results::PartResultWriter;
 
@@ -166,7 +168,7 @@ impl Transaction {
             key: key.clone(),
             request_id: request_id.clone(),
             attempt,
-            other_keys: named_keys.iter().copied().filter(|&other| other != key).cloned().collect(),
+            other_keys: named_keys.iter().copied().filter(|&other| other != key).collect(),
             fingerprint,
             returns_values: false,
             operations: Vec::new(),
@@ -205,19 +207,23 @@ impl Part {
 
     /// Returns the total size of the request ID, the keys and the values, in bytes.
     pub fn get_size(&self) -> usize {
-        let key_bytes: usize = self.other_keys.iter().map(|key| key.len()).sum();
+        let key_bytes = self.other_keys.get_bytes().len();
         let value_bytes: usize = self.operations.iter().map(|item| item.operation.get_size()).sum();
         self.key.len() + self.request_id.len() + key_bytes + value_bytes
     }
 
     /// Checks that every replica can decode the part.
     pub fn validate_arguments(&self) -> Result<(), InvalidCommand> {
-        if self.operations.is_empty() || self.other_keys.len() >= MAX_TRANSACTION_OPERATION_COUNT {
+        let mut key_count = 0;
+        self.other_keys
+            .find_keys()
+            .ok_or(InvalidCommand::TransactionKeySize(self.other_keys.get_bytes().len()))?
+            .visit_keys(|_| key_count += 1);
+        if self.operations.is_empty() || key_count >= MAX_TRANSACTION_OPERATION_COUNT {
             return Err(InvalidCommand::TransactionOperationCount(
-                self.other_keys.len() + self.operations.len(),
+                key_count + self.operations.len(),
             ));
         }
-        self.other_keys.iter().try_for_each(|key| validate_key(key))?;
         for (index, item) in self.operations.iter().enumerate() {
             validate_operation(index, &self.key, &item.operation)?;
         }

@@ -192,11 +192,12 @@ impl<'a> SerialKey<'a> {
 /// Runs the attempt of `part`, unless another key has not reached it.
 fn run_attempt(keys: &mut BTreeMap<&Bytes, SerialKey>, part: &Part, coverage: &mut Coverage) {
     let find_index = |key| keys[key].admitted.get(&part.attempt?).copied();
-    if part.other_keys.iter().any(|key| find_index(key).is_none()) {
+    let other_keys = part.other_keys.copy_keys();
+    if other_keys.iter().any(|key| find_index(key).is_none()) {
         return keys.get_mut(&part.key).unwrap().finish_part(AttemptOutcome::Void, coverage);
     }
-    if part.other_keys.iter().all(|key| find_index(key) == Some(keys[key].index)) {
-        let all_keys = part.other_keys.iter().chain([&part.key]);
+    if other_keys.iter().all(|key| find_index(key) == Some(keys[key].index)) {
+        let all_keys = other_keys.iter().chain([&part.key]);
         let votes =
             Vec::from_iter(all_keys.clone().map(|key| keys.get_mut(key).unwrap().try_part().0));
         let outcome = match (votes.contains(&Vote::Void), votes.contains(&Vote::No)) {

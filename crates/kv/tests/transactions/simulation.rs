@@ -188,7 +188,7 @@ impl Simulation {
                 continue;
             }
             // The proposer has refused the part.
-            for key in &part.other_keys {
+            for key in &part.other_keys.copy_keys() {
                 self.propose_item(
                     key,
                     LogItem::Settle(Settle {

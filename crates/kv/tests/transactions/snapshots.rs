@@ -54,7 +54,7 @@ fn list_parts(logs: &Logs) -> BTreeMap<Attempt, BTreeMap<&Bytes, (usize, &Part)>
         }
     }
     attempts.retain(|_, parts| {
-        parts.values().all(|(_, part)| part.other_keys.len() + 1 == parts.len())
+        parts.values().all(|(_, part)| part.other_keys.copy_keys().len() + 1 == parts.len())
     });
     attempts
 }

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use epochkv_consensus::RangeId;
 use epochkv_kv::{
-    Attempt, AttemptOutcome, CommandOutcome, DrainedEntries, EntryEvaluation, EntryNumber,
-    InlineKey, PartHeader, QueueEntry, QueueView, ReadResult, ViewPosition, Vote, WriteResult,
+    Attempt, AttemptOutcome, CommandOutcome, DrainedEntries, EncodedKeys, EntryEvaluation,
+    EntryNumber, InlineKey, PartHeader, QueueEntry, QueueView, ReadResult, ViewPosition, Vote,
+    WriteResult,
 };
 
 use super::attempts::{AttemptState, Holder};
@@ -205,14 +206,40 @@ impl Views {
         }
     }
 
-    fn list_targets(
+    fn list_targets(&mut self, range: RangeId, keys: &[Bytes], parts: &NodeParts) -> NodeList {
+        let (mut targets, senders) = (NodeList::new(), &self.ranges[&range].senders);
+        keys.iter().map(|key| &key[..]).for_each(self.receivers.create_collector(
+            senders,
+            &mut targets,
+            parts,
+        ));
+        targets
+    }
+
+    /// Returns what the view `id` keeps for the part with `header`.
+    fn create_part(
         &mut self,
-        range: RangeId,
-        keys: &[impl AsRef<[u8]>],
+        id: ViewId,
+        header: PartHeader<EncodedKeys>,
         parts: &NodeParts,
-    ) -> NodeList {
-        let keys = keys.iter().map(AsRef::as_ref);
-        self.receivers.list_members(&self.ranges[&range].senders, keys, parts)
+    ) -> QueuedPart {
+        let (PartHeader { is_read_part, returns_values, .. }, view) = (&header, &self.views[id]);
+        let mut part = QueuedPart {
+            count: 1,
+            is_read_part: *is_read_part,
+            returns_values: *returns_values,
+            ..QueuedPart::default()
+        };
+        let senders = &self.ranges[&view.range].senders;
+        let mut collect_targets =
+            self.receivers.create_collector(senders, &mut part.targets, parts);
+        header.other_keys.visit_keys(|key| {
+            collect_targets(key);
+            part.index += u8::from(*key < view.key[..]);
+            part.count += 1;
+        });
+        drop(collect_targets);
+        part
     }
 
     /// Appends `entry` to the view `id`. Returns whether it has an attempt, whose origin then gets the result.
@@ -223,12 +250,7 @@ impl Views {
         entry: QueueEntry,
         parts: &NodeParts,
     ) -> bool {
-        let part = entry.borrow_part_header().map(|header| QueuedPart {
-            is_read_part: header.is_read_part,
-            returns_values: header.returns_values,
-            targets: self.list_targets(self.views[id].range, &header.other_keys, parts),
-            ..QueuedPart::from_other_keys(&self.views[id].key, &header.other_keys)
-        });
+        let part = entry.borrow_part_header().map(|header| self.create_part(id, header, parts));
         let (has_attempt, outcome) = (part.is_some(), entry.get_logged_outcome());
         let (view, now_us) = (&mut self.views[id], parts.context.get_time_us());
         let position = view.queue.push_entry(number, entry, part);

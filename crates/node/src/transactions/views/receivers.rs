@@ -71,21 +71,21 @@ impl Receivers {
         self.create_filter(senders, context)(target)
     }
 
-    /// Returns the members of the ranges of `keys` to which this node sends as one of `senders`, each once.
-    pub fn list_members<'a>(
-        &mut self,
-        senders: &Senders,
-        keys: impl Iterator<Item = &'a [u8]>,
-        NodeParts { ranges, context, .. }: &NodeParts,
-    ) -> NodeList {
-        let (mut targets, mut is_receiver) =
-            (NodeList::new(), self.create_filter(senders, context));
-        for &node in keys.flat_map(|key| find_members(key, ranges, context)) {
-            if is_receiver(node) && !targets.contains(&node) {
-                targets.push(node);
+    /// Returns a function that adds the members of a key's range to `targets`, if this node sends to them as one of `senders`.
+    pub fn create_collector<'a>(
+        &'a mut self,
+        senders: &'a Senders,
+        targets: &'a mut NodeList,
+        NodeParts { ranges, context, .. }: &'a NodeParts,
+    ) -> impl FnMut(&[u8]) {
+        let mut is_receiver = self.create_filter(senders, context);
+        move |key| {
+            for &node in find_members(key, ranges, context) {
+                if is_receiver(node) && !targets.contains(&node) {
+                    targets.push(node);
+                }
             }
         }
-        targets
     }
 }
 
