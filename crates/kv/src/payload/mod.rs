@@ -191,6 +191,12 @@ fn encode_restored_record(record: &RestoredRecord, output: &mut Vec<u8>) {
     }
 }
 
+/// Returns whether the bytes after a payload's request ID are those of a [`Settle`].
+#[inline]
+pub(crate) fn is_settle_operation(operation: &[u8]) -> bool {
+    operation.first() == Some(&SETTLE)
+}
+
 /// Returns the key of a payload from [`encode_command`], or an empty slice if it is malformed.
 #[inline]
 pub fn get_encoded_key(payload: &[u8]) -> &[u8] {

@@ -225,7 +225,13 @@ impl<Data> QueueView<Data> {
     /// Starts to load the entries that `event` concerns into the cache, or the first few of them.
     pub fn prefetch_entries(&self, event: &QueueEvent) {
         match event {
-            QueueEvent::Joined { .. } => self.entries.back().into_iter().for_each(prefetch_value),
+            QueueEvent::Joined { entry, .. } => {
+                self.entries.back().into_iter().for_each(prefetch_value);
+                // A hash map can only be loaded by a lookup.
+                std::hint::black_box(
+                    entry.iter_id_hashes().any(|hash| self.id_positions.contains_key(&hash)),
+                );
+            }
             QueueEvent::OutcomesLogged(outcomes) => {
                 let entries =
                     self.entries.iter().take(outcomes.len().min(MAX_PREFETCHED_ENTRY_COUNT));
@@ -540,6 +546,9 @@ impl<Data> QueueView<Data> {
     ///
     /// If the view has found another vote or state.
     pub fn pop_entries(&mut self, drained: DrainedEntries, mut visit: impl FnMut(ViewEntry<Data>)) {
+        // The view has the last reference to each payload.
+        let entries = self.entries.iter().take(drained.summaries.len());
+        entries.for_each(|entry| prefetch_value(&entry.entry.payload[..1]));
         for &(vote, version) in &drained.summaries {
             let entry = self.get_entry(self.start);
             let number = entry.number;

@@ -62,9 +62,14 @@ pub(super) struct Schedule {
     pub is_stalled: bool,
 }
 
-/// Returns whether a proposal that was last made at `proposed_at_us`, or never, is due, and then notes it.
+/// Returns whether a proposal that was last made at `proposed_at_us`, or never, is due.
+fn is_proposal_due(proposed_at_us: u64, now_us: u64) -> bool {
+    proposed_at_us == 0 || now_us >= proposed_at_us + PROPOSAL_TIMEOUT_US
+}
+
+/// Like [`is_proposal_due`], and notes the proposal.
 fn restart_proposal_timer(proposed_at_us: &mut u64, now_us: u64) -> bool {
-    let is_due = *proposed_at_us == 0 || now_us >= *proposed_at_us + PROPOSAL_TIMEOUT_US;
+    let is_due = is_proposal_due(*proposed_at_us, now_us);
     if is_due {
         *proposed_at_us = now_us;
     }
@@ -241,11 +246,11 @@ impl Views {
             if entry.entry.get_logged_outcome().is_some() {
                 continue;
             }
-            let state = self.attempts.get_mut(attempt);
             // If the attempt was forgotten and not void, its true outcome precedes this `Settle` in the key's log.
-            let Some(outcome) =
-                entry.knowledge.find_outcome().or(state.is_unclear.then_some(AttemptOutcome::Void))
-            else {
+            let Some(outcome) = entry.knowledge.find_outcome().or_else(|| {
+                let state = self.attempts.get_mut(attempt);
+                state.is_unclear.then_some(AttemptOutcome::Void)
+            }) else {
                 is_drained = false;
                 continue;
             };
@@ -253,7 +258,13 @@ impl Views {
                 && restart_proposal_timer(&mut view.get_part_mut(position).proposed_at_us, now_us)
             {
                 settle.outcomes.push((attempt, outcome));
-                let is_last = state.settled_parts.iter_missing(count, index).next().is_none();
+                let is_last = self
+                    .attempts
+                    .get_mut(attempt)
+                    .settled_parts
+                    .iter_missing(count, index)
+                    .next()
+                    .is_none();
                 settle.forgotten.extend((is_drained && is_last).then_some(attempt));
             }
         }
@@ -263,6 +274,9 @@ impl Views {
     fn collect_forgotten(&mut self, id: ViewId, settle: &mut Settle, parts: &mut NodeParts) {
         let (now_us, mut overdue) = (parts.context.get_time_us(), Vec::new());
         for part in &mut self.views[id].retained {
+            if !is_proposal_due(part.proposed_at_us, now_us) {
+                continue;
+            }
             let state = self.attempts.get_mut(part.attempt);
             if state.settled_parts.iter_missing(part.count, part.index).next().is_some() {
                 let is_overdue = now_us
