@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from epochkv import Client, RefusalReason, RefusedError
-from epochkv._client import _FUTURE_ID
+from epochkv._request_id import _FUTURE_ID
 from epochkv._transport import _Endpoint
 
 
@@ -55,7 +55,7 @@ def test_interrupt_after_the_response_reports_the_request_id(
 
     with monkeypatch.context() as patch:
         if interrupted_step == "decoding":
-            patch.setattr("epochkv._client.WriteResult", Mock(side_effect=exception_type))
+            patch.setattr("epochkv._requests.WriteResult", Mock(side_effect=exception_type))
         else:
             patch.setattr(client._transport, "share_deadline", interrupt_on_exit)
         with pytest.raises(exception_type) as raised:

@@ -58,7 +58,7 @@ def test_lifetime_skips_the_expired_times() -> None:
     times = proto.ExpiredTimes(start_s=8_000, end_s=9_000)
     response = proto.GetDirectoryResponse(request_id_time_ms=5_000_000, expired_times=[times])
     clock = RequestClock(lambda: iter([response.SerializeToString()]))
-    lifetimes_s = [int(clock.create_request_id(s).split("/")[1]) for s in (60, 3_600)]
+    lifetimes_s = [int(clock.create_request_ids(s, 1)[0].split("/")[1]) for s in (60, 3_600)]
     assert lifetimes_s == [60, pytest.approx(7_600, abs=60)]
 
 

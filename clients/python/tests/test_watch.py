@@ -7,7 +7,7 @@ import time
 import pytest
 from conftest import TIMEOUT_S, Cluster, start_cluster
 
-from epochkv import AsyncWatch, Client, RefusalReason, RefusedError, Watch, WatchEvent
+from epochkv import AsyncClient, AsyncWatch, Client, RefusalReason, RefusedError, Watch, WatchEvent
 
 
 def read_until_caught_up(watch: Watch) -> tuple[list[WatchEvent], str]:
@@ -56,8 +56,9 @@ def test_both_forms_resume_after_a_killed_and_a_paused_node_and_reject_a_foreign
         _, foreign_cursor = read_until_caught_up(watch)
 
     async def check_watches(cluster: Cluster, other: Client) -> None:
+        async_client = AsyncClient(cluster.list_endpoints(), timeout_s=TIMEOUT_S)
         with other.watch("key") as watch:
-            async with other.watch_async("key") as async_watch:
+            async with async_client.watch("key") as async_watch:
                 read_until_caught_up(watch)
                 while not (await anext(async_watch)).is_caught_up:
                     pass
@@ -72,8 +73,9 @@ def test_both_forms_resume_after_a_killed_and_a_paused_node_and_reject_a_foreign
                     assert time.monotonic() < deadline, f"no {expected}"
                 assert events == [expected]
         with pytest.raises(RefusedError) as raised:
-            await anext(other.watch_async("key", cursor=foreign_cursor))
+            await anext(async_client.watch("key", cursor=foreign_cursor))
         assert raised.value.reason is RefusalReason.CURSOR_EXPIRED
+        await async_client.close()
 
     with (
         start_cluster("--nodes", "5") as cluster,
@@ -83,24 +85,15 @@ def test_both_forms_resume_after_a_killed_and_a_paused_node_and_reject_a_foreign
 
 
 def test_more_watches_than_one_connection_takes(cluster: Cluster, prefix: str) -> None:
-    async def wait_for_update(client: Client, index: int) -> AsyncWatch:
-        watch = client.watch_async(f"{prefix}{index}")
+    async def wait_for_update(client: AsyncClient, index: int) -> AsyncWatch:
+        watch = client.watch(f"{prefix}{index}")
         await anext(watch)
         return watch
 
-    async def open_watches(client: Client) -> int:
-        watches = await asyncio.gather(*(wait_for_update(client, index) for index in range(1_100)))
-        await asyncio.gather(*(watch.close() for watch in watches))
+    async def open_watches() -> int:
+        async with AsyncClient(cluster.list_endpoints()[:1], timeout_s=TIMEOUT_S) as client:
+            watches = await asyncio.gather(*(wait_for_update(client, i) for i in range(1_100)))
+            await asyncio.gather(*(watch.close() for watch in watches))
         return len(watches)
 
-    with Client(cluster.list_endpoints()[:1], timeout_s=TIMEOUT_S) as client:
-        assert asyncio.run(open_watches(client)) == 1_100
-
-
-def test_first_update_fails_after_the_timeout() -> None:
-    with start_cluster("--nodes", "1") as cluster:
-        client = Client(cluster.list_endpoints(), timeout_s=1)
-        client.get("key")
-        cluster.inject_fault("pause", 1)
-        with client, pytest.raises(RefusedError, match="no response"):
-            next(client.watch("key"))
+    assert asyncio.run(open_watches()) == 1_100

@@ -1,5 +1,6 @@
 """Client for epochkv, a geo-replicated, linearizable key-value store."""
 
+from epochkv._async_client import AsyncClient
 from epochkv._client import Client
 from epochkv._conditions import Absent, Condition, Present, ValueEquals, VersionEquals
 from epochkv._operations import (
@@ -31,11 +32,13 @@ from epochkv._outcomes import (
     WriteStatus,
 )
 from epochkv._request_id import create_request_id
+from epochkv._requests import Request
 from epochkv._watch import AsyncWatch, Watch, WatchEvent, WatchUpdate
 
 __all__ = [
     "Absent",
     "Add",
+    "AsyncClient",
     "AsyncWatch",
     "Check",
     "Client",
@@ -55,6 +58,7 @@ __all__ = [
     "ReadResult",
     "RefusalReason",
     "RefusedError",
+    "Request",
     "Reserve",
     "ScanEntry",
     "SetTtl",

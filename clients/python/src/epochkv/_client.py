@@ -1,82 +1,65 @@
-"""The operations of the data model."""
+"""The synchronous client, and what it shares with the asyncio client."""
 
 import json
 import sys
+import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import partial
+from functools import partial, update_wrapper
 from pathlib import Path
 from types import TracebackType
-from typing import TypeVar
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
+from epochkv._batch import Batch, Outcomes, divide_requests
 from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterFileAddress
-from epochkv._conditions import Condition, encode_bytes
-from epochkv._operations import (
-    Add,
-    Delete,
-    Get,
-    Legs,
-    Operation,
-    Put,
-    Reserve,
-    SetTtl,
-    check_amount,
-    convert_to_ms,
-    encode_operations,
-    list_legs,
-)
-from epochkv._outcomes import (
-    Hold,
-    HoldResult,
-    IdExpiredError,
-    IdMismatchError,
-    ReadResult,
-    RefusalReason,
-    RefusedError,
-    ScanEntry,
-    TransactionResult,
-    WriteResult,
-    WriteStatus,
-)
-from epochkv._request_id import RequestClock
-from epochkv._scan import iterate_pages
+from epochkv._outcomes import EpochKvError, IdExpiredError, RefusedError, ScanEntry
+from epochkv._request_id import RequestClock, is_future_id_refusal
+from epochkv._requests import Request, set_request_id
+from epochkv._scan import create_scan_request, iterate_pages
+from epochkv._tasks import start_task
 from epochkv._transport import Transport
-from epochkv._watch import AsyncWatch, Watch
+from epochkv._watch import Watch
 from epochkv.v1 import epochkv_pb2 as proto
 
 _SERVICE = "/epochkv.v1.KeyValue/"
-# A part of the refusal of a request ID whose time is too far ahead.
-_FUTURE_ID = "the time in request_id is"
-_WriteRequest = (
-    proto.PutRequest
-    | proto.PutExpiringRequest
-    | proto.DeleteRequest
-    | proto.AddRequest
-    | proto.SetExpiryRequest
-    | proto.ResolveRequest
-    | proto.TransactionRequest
-    | proto.HoldRequest
-)
-_Result = TypeVar("_Result")
-# The method for each kind of a `TransactionOperation` that is also a single write.
-_WRITE_METHODS = {
-    "put": "Put",
-    "put_expiring": "PutExpiring",
-    "delete": "Delete",
-    "add": "Add",
-    "set_expiry": "SetExpiry",
+# For each `Request.kind`, the unary method and the type of its response.
+_METHODS: dict[str, tuple[str, Any]] = {
+    "get": ("Get", proto.GetResponse),
+    "put": ("Put", proto.WriteResponse),
+    "put_expiring": ("PutExpiring", proto.WriteResponse),
+    "delete": ("Delete", proto.WriteResponse),
+    "add": ("Add", proto.WriteResponse),
+    "set_expiry": ("SetExpiry", proto.WriteResponse),
+    "resolve": ("Resolve", proto.WriteResponse),
+    "transaction": ("Transact", proto.TransactionResponse),
+    "hold": ("Hold", proto.HoldResponse),
 }
+# The most messages that one `execute_batch` has in flight.
+_MAX_RUNNING_BATCH_COUNT = 32
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+_Function = TypeVar("_Function", bound=Callable[..., object])
 
 
-class Client:
-    """Reads and writes keys. Threads may share one client.
+def copy_documentation(class_method: Any, method: _Function) -> _Function:  # noqa: ANN401
+    """Gives `method` the name, the docstring and the signature of a class method of `Request`."""
+    update_wrapper(method, class_method.__func__, assigned=("__name__", "__doc__"))
+    return method
 
-    Keys, values and request IDs are bytes; text is encoded as UTF-8. A failed attempt is repeated
-    through the next endpoint with the same request ID, so a write takes effect at most once.
 
-    Every operation raises `RefusedError` if no attempt had an effect. A write raises
-    `UnknownOutcomeError` if one may have, and `IdExpiredError` or `IdMismatchError` if its request
-    ID cannot be used. A failed condition is a result, not an exception.
-    """
+def _create_method(
+    create_request: Callable[_Parameters, Request[_Result]],
+) -> Callable[Concatenate["Client", _Parameters], _Result]:
+    def execute_request(
+        self: "Client", /, *arguments: _Parameters.args, **options: _Parameters.kwargs
+    ) -> _Result:
+        request = create_request(*arguments, **options)
+        return self._write(request) if request.is_write else self._call(request, None)
+
+    return copy_documentation(create_request, execute_request)
+
+
+class BaseClient:
+    """The options and the connections of a client."""
 
     def __init__(
         self,
@@ -127,6 +110,22 @@ class Client:
             endpoints.append(address)
         return endpoints
 
+    def _create_request_id(self, lifetime_s: int) -> str:
+        with self._transport.share_deadline():
+            return self._clock.create_request_ids(lifetime_s, 1)[0]
+
+
+class Client(BaseClient):
+    """Reads and writes keys. Threads may share one client.
+
+    Keys, values and request IDs are bytes; text is encoded as UTF-8. A failed attempt is repeated
+    through the next endpoint with the same request ID, so a write takes effect at most once.
+
+    Every operation raises `RefusedError` if no attempt had an effect. A write raises
+    `UnknownOutcomeError` if one may have, and `IdExpiredError` or `IdMismatchError` if its request
+    ID cannot be used. A failed condition is a result, not an exception.
+    """
+
     def close(self) -> None:
         """Closes the connections."""
         self._transport.close()
@@ -147,175 +146,48 @@ class Client:
 
         The lifetime is no deadline: only `resolve` stops a write in flight.
         """
-        with self._transport.share_deadline():
-            return self._clock.create_request_id(lifetime_s)
+        return self._create_request_id(lifetime_s)
 
-    def get(self, key: bytes | str) -> ReadResult:
-        """Reads `key`."""
-        request = proto.GetRequest(key=encode_bytes(key)).SerializeToString()
-        response = proto.GetResponse.FromString(self._transport.call(_SERVICE + "Get", request))
-        return ReadResult(
-            value=response.value if response.HasField("value") else None,
-            version=response.version,
-            ttl_s=response.deadline.ttl_ms / 1000 if response.HasField("deadline") else None,
-            is_hold=response.is_hold,
-        )
+    get = _create_method(Request.get)
+    get_many = _create_method(Request.get_many)
+    put = _create_method(Request.put)
+    set_ttl = _create_method(Request.set_ttl)
+    delete = _create_method(Request.delete)
+    add = _create_method(Request.add)
+    reserve = _create_method(Request.reserve)
+    transact = _create_method(Request.transact)
+    reserve_all = _create_method(Request.reserve_all)
+    create_hold = _create_method(Request.create_hold)
+    confirm_hold = _create_method(Request.confirm_hold)
+    release_hold = _create_method(Request.release_hold)
+    extend_hold = _create_method(Request.extend_hold)
+    get_hold = _create_method(Request.get_hold)
+    resolve = _create_method(Request.resolve)
 
-    def get_many(self, keys: Iterable[bytes | str]) -> list[ReadResult]:
-        """Reads up to 128 keys, and sees each transaction on all of them or on none."""
-        if isinstance(keys, str | bytes):
-            raise TypeError(f"keys {keys!r} is one key, not a list of keys")
-        results = self.transact(map(Get, keys)).results
-        return [ReadResult(result.value, result.version or 0) for result in results]
+    def execute_batch(self, requests: Iterable[Request[_Result]]) -> list[_Result | EpochKvError]:
+        """Executes any number of independent requests concurrently, in any order.
 
-    def put(
-        self,
-        key: bytes | str,
-        value: bytes | str,
-        *,
-        condition: Condition | None = None,
-        returns_previous: bool = False,
-        ttl_s: float | None = None,
-        keeps_ttl: bool = False,
-        request_id: bytes | str | None = None,
-    ) -> WriteResult:
-        """Stores `value` if `condition` holds.
-
-        The key expires after `ttl_s`, at its present deadline with `keeps_ttl`, or else never.
+        Returns for each request its result, or the exception that a single call would raise.
+        Nothing is sent if creating one of `requests` raises.
         """
-        operation = Put(
-            key,
-            value,
-            condition=condition,
-            returns_previous=returns_previous,
-            ttl_s=ttl_s,
-            keeps_ttl=keeps_ttl,
-        )
-        return self._write_key(operation, request_id)
+        groups = list(divide_requests(requests))
+        results: list[Any] = [None] * sum(map(len, groups))
+        slots = threading.Semaphore(_MAX_RUNNING_BATCH_COUNT)
 
-    def set_ttl(
-        self, key: bytes | str, ttl_s: float | None, *, request_id: bytes | str | None = None
-    ) -> WriteResult:
-        """Makes a present key expire after `ttl_s`, or never. `get` has the time that remains."""
-        return self._write_key(SetTtl(key, ttl_s), request_id)
+        def store_outcomes(first_index: int, outcomes: Outcomes) -> None:
+            for index, outcome in outcomes:
+                results[first_index + index] = outcome
 
-    def delete(
-        self,
-        key: bytes | str,
-        *,
-        condition: Condition | None = None,
-        request_id: bytes | str | None = None,
-    ) -> WriteResult:
-        """Removes the value if `condition` holds."""
-        return self._write_key(Delete(key, condition=condition), request_id)
-
-    def add(
-        self,
-        key: bytes | str,
-        delta: int,
-        *,
-        minimum: int | None = None,
-        maximum: int | None = None,
-        if_present: bool = False,
-        request_id: bytes | str | None = None,
-    ) -> WriteResult:
-        """Adds `delta` to a counter if the sum is within the bounds. An absent key counts as 0."""
-        operation = Add(key, delta, minimum=minimum, maximum=maximum, if_present=if_present)
-        return self._write_key(operation, request_id)
-
-    def reserve(
-        self, key: bytes | str, amount: int, *, request_id: bytes | str | None = None
-    ) -> WriteResult:
-        """Subtracts `amount`; `NOT_FOUND` if the key is absent, `OUT_OF_BOUNDS` if sold out."""
-        return self._write_key(Reserve(key, amount), request_id)
-
-    def transact(
-        self,
-        operations: Iterable[Operation],
-        *,
-        returns_values: bool = False,
-        request_id: bytes | str | None = None,
-    ) -> TransactionResult:
-        """Executes up to 128 operations on any keys, all or none.
-
-        With `returns_values`, as with a `Get`, the results have counters and versions. The call
-        then waits for all earlier transactions on its keys.
-        """
-        request = proto.TransactionRequest(
-            operations=encode_operations(operations), returns_values=returns_values
-        )
-        if any(item.WhichOneof("kind") not in ("get", "check") for item in request.operations):
-            return self._write("Transact", request, request_id, _decode_transaction)
-        encoded = self._transport.call(_SERVICE + "Transact", request.SerializeToString())
-        return _decode_transaction(encoded, b"")
-
-    def reserve_all(
-        self, legs: Legs, *, returns_values: bool = False, request_id: bytes | str | None = None
-    ) -> TransactionResult:
-        """Subtracts each amount from its counter, or none of them."""
-        operations = [Reserve(key, amount) for key, amount in list_legs(legs)]
-        return self.transact(operations, returns_values=returns_values, request_id=request_id)
-
-    def create_hold(
-        self, key: bytes | str, legs: Legs, ttl_s: float, *, request_id: bytes | str | None = None
-    ) -> HoldResult:
-        """Takes each amount from its counter, or none, until `ttl_s` has passed unconfirmed.
-
-        The request ID becomes the result's `hold_id`.
-        """
-        messages = [
-            proto.HoldLeg(key=encode_bytes(leg), amount=check_amount(amount))
-            for leg, amount in list_legs(legs)
-        ]
-        request = proto.HoldRequest(
-            create=proto.CreateHold(ttl_ms=convert_to_ms(ttl_s), legs=messages)
-        )
-        return self._change_hold(request, key, None, request_id)
-
-    def confirm_hold(
-        self, key: bytes | str, hold_id: bytes | str, *, request_id: bytes | str | None = None
-    ) -> HoldResult:
-        """Ends a hold, and keeps its units taken. `ConfirmHold` does so in a transaction."""
-        return self._change_hold(
-            proto.HoldRequest(confirm=encode_bytes(hold_id)), key, hold_id, request_id
-        )
-
-    def release_hold(
-        self, key: bytes | str, hold_id: bytes | str, *, request_id: bytes | str | None = None
-    ) -> HoldResult:
-        """Ends a hold, and returns its units."""
-        return self._change_hold(
-            proto.HoldRequest(release=encode_bytes(hold_id)), key, hold_id, request_id
-        )
-
-    def extend_hold(
-        self,
-        key: bytes | str,
-        hold_id: bytes | str,
-        ttl_s: float,
-        *,
-        request_id: bytes | str | None = None,
-    ) -> HoldResult:
-        """Makes a hold last for at least `ttl_s` from now."""
-        extension = proto.ExtendHold(hold_id=encode_bytes(hold_id), ttl_ms=convert_to_ms(ttl_s))
-        return self._change_hold(proto.HoldRequest(extend=extension), key, hold_id, request_id)
-
-    def get_hold(self, key: bytes | str) -> Hold | None:
-        """Returns the hold that `key` is."""
-        request = proto.HoldRequest(key=encode_bytes(key), show=proto.Empty()).SerializeToString()
-        response = proto.HoldResponse.FromString(self._transport.call(_SERVICE + "Hold", request))
-        if not response.HasField("deadline"):
-            return None
-        legs = [(leg.key, leg.amount) for leg in response.legs]
-        return Hold(response.hold_id, legs, response.deadline.ttl_ms / 1000)
-
-    def resolve(self, key: bytes | str, request_id: bytes | str) -> WriteResult:
-        """Returns the stored result of `request_id`, or else cancels it and gives `CANCELLED`.
-
-        For a transaction, `key` is any of its keys, and an abort gives `CONDITION_FAILED`.
-        """
-        request = proto.ResolveRequest(key=encode_bytes(key))
-        return self._write("Resolve", request, encode_bytes(request_id), _decode_write)
+        tasks, first_index = [], 0
+        for group in groups:
+            slots.acquire()
+            batch = Batch(self._transport, self._clock, group, partial(store_outcomes, first_index))
+            tasks.append(start_task("epochkv-batch", batch.run, is_daemon=True))
+            tasks[-1].add_done_callback(lambda _: slots.release())
+            first_index += len(group)
+        for task in tasks:
+            task.result()
+        return results
 
     def watch(
         self,
@@ -329,16 +201,6 @@ class Client:
         The watch has its own connection, which only its `close` ends.
         """
         return Watch(self._transport.watch_options, key, prefix, cursor)
-
-    def watch_async(
-        self,
-        key: bytes | str | None = None,
-        *,
-        prefix: bytes | str | None = None,
-        cursor: str | None = None,
-    ) -> AsyncWatch:
-        """Like `watch`, for `async for`."""
-        return AsyncWatch(self._transport.watch_options, key, prefix, cursor)
 
     def scan(
         self,
@@ -354,107 +216,43 @@ class Client:
         consumed it reads ahead, in up to 16 ranges at a time. By default the first page has up to
         1,000 entries, and each later one up to 10,000.
         """
-        request = proto.ScanRequest(
-            prefix=encode_bytes(prefix),
-            start=encode_bytes(start),
-            end=None if end is None else encode_bytes(end),
-            limit=page_size,
-        )
+        request = create_scan_request(prefix, start, end, page_size)
         for page in iterate_pages(self._transport, request):
             yield from (ScanEntry(entry.key, entry.value, entry.version) for entry in page.entries)
 
-    def _write_key(self, operation: Operation, request_id: bytes | str | None) -> WriteResult:
-        ((field, request),) = operation.encode_message().ListFields()
-        return self._write(_WRITE_METHODS[field.name], request, request_id, _decode_write)
+    def _call(self, request: Request[_Result], request_id: bytes | None) -> _Result:
+        method, response_type = _METHODS[request.kind]
+        if request_id is not None:
+            set_request_id(request.kind, request.message, request_id)
+        message = request.message.SerializeToString()
+        encoded = self._transport.call(_SERVICE + method, message, request_id)
+        return request.decode(response_type.FromString(encoded), request_id or b"")
 
-    def _change_hold(
-        self,
-        request: proto.HoldRequest,
-        key: bytes | str,
-        hold_id: bytes | str | None,
-        request_id: bytes | str | None,
-    ) -> HoldResult:
-        request.key = encode_bytes(key)
-        given_id = None if hold_id is None else encode_bytes(hold_id)
-        return self._write("Hold", request, request_id, partial(_decode_hold, given_id))
-
-    def _write(
-        self,
-        method: str,
-        request: _WriteRequest,
-        request_id: bytes | str | None,
-        decode: Callable[[bytes, bytes], _Result],
-    ) -> _Result:
-        id_message = request.put if isinstance(request, proto.PutExpiringRequest) else request
-
-        def send_write(attempt_id: bytes | str) -> _Result:
-            id_message.request_id = sent_id = encode_bytes(attempt_id)
-            if not sent_id:
-                # The node would make a new ID for every attempt.
-                raise ValueError("request_id is empty")
-            encoded = self._transport.call(_SERVICE + method, request.SerializeToString(), sent_id)
-            return decode(encoded, sent_id)
-
+    def _write(self, request: Request[_Result]) -> _Result:
+        sent_id = b""
         try:
             with self._transport.share_deadline():
-                first_id = self.create_request_id() if request_id is None else request_id
+                sent_id = request.request_id or self.create_request_id().encode()
                 try:
-                    return send_write(first_id)
+                    return self._call(request, sent_id)
                 except RefusedError as error:
-                    if error.reason is not RefusalReason.INVALID or _FUTURE_ID not in error.message:
+                    if not is_future_id_refusal(error):
                         raise
                     # The nodes' clocks went back after the reading. No attempt had an effect.
-                    id_message.request_id = b""
+                    sent_id = b""
                     self._clock.expire_reading()
-                    if request_id is not None:
+                    if request.request_id is not None:
                         raise
-                return send_write(self.create_request_id())
+                sent_id = self.create_request_id().encode()
+                return self._call(request, sent_id)
         except IdExpiredError:
             # The nodes' clocks may have gone forward after the reading.
             self._clock.expire_reading()
             raise
         except (KeyboardInterrupt, SystemExit) as interrupt:
             # The write may take effect. The exception keeps its type, so that the program exits.
-            if sent_id := id_message.request_id:
+            if sent_id:
                 vars(interrupt)["request_id"] = sent_id
                 if sys.version_info >= (3, 11):
                     interrupt.add_note(f"outcome unknown; resolve request_id {sent_id!r}")
             raise
-
-
-def _decode_status(status: int, request_id: bytes) -> WriteStatus:
-    if status == proto.WRITE_STATUS_ID_EXPIRED:
-        raise IdExpiredError(request_id)
-    if status == proto.WRITE_STATUS_ID_MISMATCH:
-        raise IdMismatchError(request_id)
-    return WriteStatus(status)
-
-
-def _decode_write(encoded: bytes, request_id: bytes) -> WriteResult:
-    response = proto.WriteResponse.FromString(encoded)
-    transaction = None
-    if response.HasField("transaction"):
-        transaction = TransactionResult.from_message(response.transaction)
-    return WriteResult(
-        status=_decode_status(response.status, request_id),
-        version=response.version,
-        was_present=response.was_present,
-        counter=response.counter if response.HasField("counter") else None,
-        previous_value=response.previous_value if response.HasField("previous_value") else None,
-        transaction=transaction,
-    )
-
-
-def _decode_transaction(encoded: bytes, request_id: bytes) -> TransactionResult:
-    response = proto.TransactionResponse.FromString(encoded)
-    if response.status == proto.TRANSACTION_STATUS_ID_EXPIRED:
-        raise IdExpiredError(request_id)
-    if response.status == proto.TRANSACTION_STATUS_ID_MISMATCH:
-        raise IdMismatchError(request_id)
-    return TransactionResult.from_message(response)
-
-
-def _decode_hold(hold_id: bytes | None, encoded: bytes, request_id: bytes) -> HoldResult:
-    response = proto.HoldResponse.FromString(encoded)
-    index = response.failed_leg_index if response.HasField("failed_leg_index") else None
-    return HoldResult(_decode_status(response.status, request_id), hold_id or request_id, index)

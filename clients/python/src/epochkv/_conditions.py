@@ -34,9 +34,11 @@ Condition = Absent | Present | ValueEquals | VersionEquals
 
 def encode_bytes(data: bytes | str) -> bytes:
     """Encodes text as UTF-8. Protobuf would read `None` as an unset field, so it is rejected."""
-    if not isinstance(data, bytes | str):
+    if isinstance(data, str):
+        return data.encode()
+    if not isinstance(data, bytes):
         raise TypeError(f"expected bytes or str, got {type(data).__name__}")
-    return data.encode() if isinstance(data, str) else data
+    return data
 
 
 def encode_condition(condition: Condition | None) -> proto.Condition | None:

@@ -30,6 +30,62 @@ def check_amount(amount: int) -> int:
     return amount
 
 
+def create_put(
+    key: bytes | str,
+    value: bytes | str,
+    condition: Condition | None,
+    returns_previous: bool,
+    ttl_s: float | None,
+    keeps_ttl: bool,
+) -> proto.PutRequest | proto.PutExpiringRequest:
+    """Returns the message of a put."""
+    put = proto.PutRequest(key=encode_bytes(key), value=encode_bytes(value))
+    if (condition_message := encode_condition(condition)) is not None:
+        put.condition.CopyFrom(condition_message)
+    if returns_previous:
+        put.returns_previous = returns_previous
+    if ttl_s is None and not keeps_ttl:
+        return put
+    if ttl_s is None:
+        expiry = proto.Expiry(keep=proto.Empty())
+    elif keeps_ttl:
+        raise ValueError("ttl_s and keeps_ttl exclude each other")
+    else:
+        expiry = proto.Expiry(ttl_ms=convert_to_ms(ttl_s))
+    return proto.PutExpiringRequest(put=put, expiry=expiry)
+
+
+def create_delete(key: bytes | str, condition: Condition | None) -> proto.DeleteRequest:
+    """Returns the message of a delete."""
+    return proto.DeleteRequest(key=encode_bytes(key), condition=encode_condition(condition))
+
+
+def create_add(
+    key: bytes | str, delta: int, minimum: int | None, maximum: int | None, if_present: bool
+) -> proto.AddRequest:
+    """Returns the message of an add."""
+    # Protobuf rejects every other wrong type, but would read `None` as 0.
+    if delta is None:
+        raise TypeError("delta must be an integer, not NoneType")
+    return proto.AddRequest(
+        key=encode_bytes(key), delta=delta, min=minimum, max=maximum, if_present=if_present
+    )
+
+
+def create_reserve(key: bytes | str, amount: int) -> proto.AddRequest:
+    """Returns the message of a reserve."""
+    return create_add(key, -check_amount(amount), 0, None, True)
+
+
+def create_set_expiry(key: bytes | str, ttl_s: float | None) -> proto.SetExpiryRequest:
+    """Returns the message that sets or removes a deadline."""
+    if ttl_s is None:
+        expiry = proto.Expiry(never=proto.Empty())
+    else:
+        expiry = proto.Expiry(ttl_ms=convert_to_ms(ttl_s))
+    return proto.SetExpiryRequest(key=encode_bytes(key), expiry=expiry)
+
+
 @dataclass(frozen=True)
 class Operation:
     """One step of `Client.transact`. Use its subclasses."""
@@ -77,23 +133,12 @@ class Put(Operation):
     keeps_ttl: bool = False
 
     def encode_message(self) -> proto.TransactionOperation:
-        put = proto.PutRequest(
-            key=encode_bytes(self.key),
-            value=encode_bytes(self.value),
-            condition=encode_condition(self.condition),
-            returns_previous=self.returns_previous,
+        message = create_put(
+            self.key, self.value, self.condition, self.returns_previous, self.ttl_s, self.keeps_ttl
         )
-        if self.ttl_s is None and not self.keeps_ttl:
-            return proto.TransactionOperation(put=put)
-        if self.ttl_s is None:
-            expiry = proto.Expiry(keep=proto.Empty())
-        elif self.keeps_ttl:
-            raise ValueError("ttl_s and keeps_ttl exclude each other")
-        else:
-            expiry = proto.Expiry(ttl_ms=convert_to_ms(self.ttl_s))
-        return proto.TransactionOperation(
-            put_expiring=proto.PutExpiringRequest(put=put, expiry=expiry)
-        )
+        if isinstance(message, proto.PutRequest):
+            return proto.TransactionOperation(put=message)
+        return proto.TransactionOperation(put_expiring=message)
 
 
 @dataclass(frozen=True)
@@ -104,8 +149,7 @@ class Delete(Operation):
     condition: Condition | None = None
 
     def encode_message(self) -> proto.TransactionOperation:
-        key, condition = encode_bytes(self.key), encode_condition(self.condition)
-        return proto.TransactionOperation(delete=proto.DeleteRequest(key=key, condition=condition))
+        return proto.TransactionOperation(delete=create_delete(self.key, self.condition))
 
 
 @dataclass(frozen=True)
@@ -119,16 +163,7 @@ class Add(Operation):
     if_present: bool = False
 
     def encode_message(self) -> proto.TransactionOperation:
-        # Protobuf rejects every other wrong type, but would read `None` as 0.
-        if self.delta is None:
-            raise TypeError("delta must be an integer, not NoneType")
-        request = proto.AddRequest(
-            key=encode_bytes(self.key),
-            delta=self.delta,
-            min=self.minimum,
-            max=self.maximum,
-            if_present=self.if_present,
-        )
+        request = create_add(self.key, self.delta, self.minimum, self.maximum, self.if_present)
         return proto.TransactionOperation(add=request)
 
 
@@ -139,8 +174,7 @@ class Reserve(Operation):
     amount: int
 
     def encode_message(self) -> proto.TransactionOperation:
-        delta = -check_amount(self.amount)
-        return Add(self.key, delta, minimum=0, if_present=True).encode_message()
+        return proto.TransactionOperation(add=create_reserve(self.key, self.amount))
 
 
 @dataclass(frozen=True)
@@ -150,12 +184,7 @@ class SetTtl(Operation):
     ttl_s: float | None
 
     def encode_message(self) -> proto.TransactionOperation:
-        if self.ttl_s is None:
-            expiry = proto.Expiry(never=proto.Empty())
-        else:
-            expiry = proto.Expiry(ttl_ms=convert_to_ms(self.ttl_s))
-        request = proto.SetExpiryRequest(key=encode_bytes(self.key), expiry=expiry)
-        return proto.TransactionOperation(set_expiry=request)
+        return proto.TransactionOperation(set_expiry=create_set_expiry(self.key, self.ttl_s))
 
 
 @dataclass(frozen=True)

@@ -198,6 +198,14 @@ class RefusalReason(enum.Enum):
     """A watch's cursor is too old, or of another cluster. Start again without one."""
 
 
+_FINAL_REASONS = {
+    RefusalReason.INVALID,
+    RefusalReason.FULL,
+    RefusalReason.UNAUTHENTICATED,
+    RefusalReason.PERMISSION_DENIED,
+}
+
+
 class EpochKvError(Exception):
     """A request without a result."""
 
@@ -213,6 +221,10 @@ class RefusedError(EpochKvError):
     def __str__(self) -> str:
         return f"refused ({self.reason.name}): {self.message}"
 
+    def is_final(self) -> bool:
+        """Returns whether another attempt, at any node, would be refused too."""
+        return self.reason in _FINAL_REASONS
+
 
 class UnknownOutcomeError(EpochKvError):
     """The write may have executed, or may still execute. Retry or resolve `request_id`."""
@@ -224,6 +236,11 @@ class UnknownOutcomeError(EpochKvError):
 
     def __str__(self) -> str:
         return f"the outcome of request_id {self.request_id!r} is unknown: {self.message}"
+
+
+def create_failure(refusal: RefusedError, unknown_id: bytes | None) -> EpochKvError:
+    """Returns the error of a request. `unknown_id` is that of a write that may have executed."""
+    return refusal if unknown_id is None else UnknownOutcomeError(unknown_id, refusal.message)
 
 
 class IdExpiredError(EpochKvError):

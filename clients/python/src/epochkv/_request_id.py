@@ -3,14 +3,22 @@
 import math
 import secrets
 import time
-import uuid
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from epochkv._outcomes import RefusalReason, RefusedError
 from epochkv.v1 import epochkv_pb2 as proto
 
 _MAX_READING_AGE_S = 10.0
 _MAX_LIFETIME_S = 2**32 - 1
+_VARIANT_DIGITS = dict(zip("0123456789abcdef", "89ab" * 4, strict=True))
+# A part of the refusal of a request ID whose time is too far ahead.
+_FUTURE_ID = "the time in request_id is"
+
+
+def is_future_id_refusal(refusal: RefusedError) -> bool:
+    """Returns whether the node has refused the time in the request ID."""
+    return refusal.reason is RefusalReason.INVALID and _FUTURE_ID in refusal.message
 
 
 def create_request_id(lifetime_s: int = 60) -> str:
@@ -24,15 +32,24 @@ def create_request_id(lifetime_s: int = 60) -> str:
 
 def format_request_id(unix_s: float, lifetime_s: int) -> str:
     """Returns a new ID with the embedded time `unix_s`."""
+    return _format_request_ids(unix_s, lifetime_s, 1)[0]
+
+
+def _format_request_ids(unix_s: float, lifetime_s: int, count: int) -> list[str]:
     if lifetime_s <= 0:
         raise ValueError(f"lifetime_s {lifetime_s} is not positive")
     # The nodes take an ID with any suffix but such an integer for a permanent one.
     if not lifetime_s <= _MAX_LIFETIME_S:
         raise ValueError(f"lifetime_s {lifetime_s} exceeds {_MAX_LIFETIME_S}")
-    unix_ms = int(unix_s * 1000)
     # RFC 9562: 48 bits of time, version 7, 12 random bits, variant 0b10, 62 random bits.
-    bits = unix_ms << 80 | 7 << 76 | secrets.randbits(12) << 64 | 0b10 << 62 | secrets.randbits(62)
-    return f"{uuid.UUID(int=bits)}/{math.ceil(lifetime_s)}"
+    time_digits, suffix = f"{int(unix_s * 1000):012x}", math.ceil(lifetime_s)
+    prefix = f"{time_digits[:8]}-{time_digits[8:]}-7"
+    digits = secrets.token_hex(10 * count)
+    return [
+        f"{prefix}{digits[start : start + 3]}-{_VARIANT_DIGITS[digits[start + 3]]}"
+        f"{digits[start + 4 : start + 7]}-{digits[start + 7 : start + 19]}/{suffix}"
+        for start in range(0, 20 * count, 20)
+    ]
 
 
 class _Reading(NamedTuple):
@@ -65,26 +82,35 @@ class RequestClock:
         """Makes the next ID ask a node for the time."""
         self._expired_reading = self._reading
 
+    def _has_current_reading(self) -> bool:
+        reading = self._reading
+        return reading is not None and reading is not self._expired_reading and reading.is_recent()
+
     def get_time_s(self) -> float:
         """Returns the Unix time for a new ID, and first asks a node unless it did so recently."""
         # A pause of the process can make the first answer old.
         for _ in range(2):
-            reading = self._reading
-            if reading is not None and reading is not self._expired_reading and reading.is_recent():
-                break
-            if (reading := self._read_time()) is None:
+            if self._has_current_reading() or (reading := self._read_time()) is None:
                 break
             self._reading = reading
         return time.time() if self._reading is None else self._reading.get_time_s()
 
-    def create_request_id(self, lifetime_s: int) -> str:
-        """Returns a new ID whose expiry skips the times that wrong clocks have left expired."""
-        time_s = self.get_time_s()
+    def create_request_ids(self, lifetime_s: int, count: int) -> list[str]:
+        """Returns new IDs whose expiry skips the times that wrong clocks have left expired."""
+        return self._format_ids(self.get_time_s(), lifetime_s, count)
+
+    def try_create_request_id(self, lifetime_s: int) -> str | None:
+        """Returns a new ID if that needs no call."""
+        if not self._has_current_reading() or self._reading is None:
+            return None
+        return self._format_ids(self._reading.get_time_s(), lifetime_s, 1)[0]
+
+    def _format_ids(self, time_s: float, lifetime_s: int, count: int) -> list[str]:
         added_s = 0
         for times in self._reading.expired_times if self._reading and lifetime_s > 0 else []:
             if times.start <= int(time_s) + added_s + lifetime_s < times.stop:
                 added_s = times.stop - int(time_s)
-        return format_request_id(time_s, lifetime_s + added_s)
+        return _format_request_ids(time_s, lifetime_s + added_s, count)
 
     def _read_time(self) -> _Reading | None:
         """Asks the nodes until one has a confirmed time. Otherwise takes an outdated one."""

@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future
 
+from epochkv._conditions import encode_bytes
 from epochkv._tasks import start_task
 from epochkv._transport import Transport
 from epochkv.v1 import epochkv_pb2 as proto
@@ -23,6 +24,18 @@ _MAX_PART_COUNT = 16
 _MAX_PAGE_SIZE = 10_000
 
 _Part = tuple[proto.ScanRequest, "Future[bytes | None]"]
+
+
+def create_scan_request(
+    prefix: bytes | str, start: bytes | str, end: bytes | str | None, page_size: int | None
+) -> proto.ScanRequest:
+    """Returns the request for the first page."""
+    return proto.ScanRequest(
+        prefix=encode_bytes(prefix),
+        start=encode_bytes(start),
+        end=None if end is None else encode_bytes(end),
+        limit=page_size,
+    )
 
 
 def iterate_pages(transport: Transport, request: proto.ScanRequest) -> Iterator[proto.ScanResponse]:

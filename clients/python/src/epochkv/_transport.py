@@ -1,21 +1,24 @@
-"""Unary calls with failover between endpoints."""
+"""Calls and batches with failover between endpoints."""
 
 import contextlib
 import math
 import os
 import random
+import sys
 import threading
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
-from typing import cast
+from typing import TypeVar, cast
 
 import grpc
+import grpc.experimental.gevent
 
 from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterIdentity
-from epochkv._outcomes import RefusalReason, RefusedError, UnknownOutcomeError
+from epochkv._outcomes import RefusalReason, RefusedError, create_failure
+from epochkv._stream import Attempt, Stream
 from epochkv._tasks import start_task
 from epochkv._watch import WatchOptions
 from epochkv.v1 import epochkv_pb2 as proto
@@ -24,12 +27,6 @@ _HEALTH_METHOD = "/grpc.health.v1.Health/Check"
 # The encoded HealthCheckResponse with the status NOT_SERVING.
 _NOT_SERVING = b"\x08\x02"
 _REFUSAL_TRAILER = "epochkv-refusal"
-_FINAL_REASONS = {
-    RefusalReason.INVALID,
-    RefusalReason.FULL,
-    RefusalReason.UNAUTHENTICATED,
-    RefusalReason.PERMISSION_DENIED,
-}
 _MIN_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 0.5
 # A read needs a majority, so its result shows that the node also reaches its peers.
@@ -53,6 +50,23 @@ _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 16 << 20),
 ]
 
+Metadata = tuple[tuple[str, str], ...]
+_Result = TypeVar("_Result")
+
+
+def parse_reason(name: str) -> RefusalReason:
+    """Returns the reason with this name in the protocol."""
+    members = RefusalReason.__members__
+    return members.get(name.removeprefix("REFUSAL_REASON_"), RefusalReason.UNAVAILABLE)
+
+
+@cache
+def _prepare_grpc() -> None:
+    # Under gevent's patches, a call would otherwise block every greenlet of the process.
+    monkey = sys.modules.get("gevent.monkey")
+    if monkey is not None and monkey.is_module_patched("threading"):
+        grpc.experimental.gevent.init_gevent()
+
 
 def _find_refusal(error: grpc.RpcError) -> RefusedError | None:
     """Returns the refusal that the trailer of `error` proves, if it has one."""
@@ -61,8 +75,7 @@ def _find_refusal(error: grpc.RpcError) -> RefusedError | None:
     trailer = trailers.get(_REFUSAL_TRAILER)
     if not isinstance(trailer, str):
         return None
-    name = trailer.removeprefix("REFUSAL_REASON_")
-    reason = RefusalReason.__members__.get(name, RefusalReason.UNAVAILABLE)
+    reason = parse_reason(trailer)
     if error.code() is grpc.StatusCode.UNIMPLEMENTED and not error.details():
         return RefusedError(reason, "the node's release does not have this call; upgrade all nodes")
     return RefusedError(reason, error.details() or "")
@@ -70,12 +83,21 @@ def _find_refusal(error: grpc.RpcError) -> RefusedError | None:
 
 def _convert_read_error(address: str, error: grpc.RpcError) -> RefusedError:
     """Returns the refusal for the failure of a call that has no effect in any case."""
-    message = f"{address}: {error.code().name}: {error.details()}"
+    message = UnansweredError(address, error).message
     return _find_refusal(error) or RefusedError(RefusalReason.UNAVAILABLE, message)
 
 
 class _PlaintextNodeError(RefusedError):
     """A node without TLS. Once another node has named the cluster, the call fails over."""
+
+
+class UnansweredError(RefusedError):
+    """An attempt that may have had an effect. It is never raised to the program."""
+
+    def __init__(self, address: str, cause: object) -> None:
+        if isinstance(cause, grpc.RpcError):
+            cause = f"{cause.code().name}: {cause.details()}"
+        super().__init__(RefusalReason.UNAVAILABLE, f"{address}: {cause}")
 
 
 class _Endpoint:
@@ -94,8 +116,10 @@ class _Endpoint:
         self._is_closed = False
         self._health_check: Future[bytes | None] | None = None
         self._health_check_lock = threading.Lock()
+        self._stream: Stream | None = None
 
     def _create_channel(self) -> grpc.Channel:
+        _prepare_grpc()
         if self._root_certificates is None:
             return grpc.insecure_channel(self.address, _CHANNEL_OPTIONS)
         credentials = grpc.ssl_channel_credentials(self._root_certificates)
@@ -121,9 +145,7 @@ class _Endpoint:
             if self._channel is not None:
                 self._channel.close()
 
-    def call(
-        self, method: str, request: bytes, metadata: tuple[tuple[str, str], ...], timeout_s: float
-    ) -> bytes:
+    def call(self, method: str, request: bytes, metadata: Metadata, timeout_s: float) -> bytes:
         """Makes one attempt.
 
         Raises:
@@ -141,6 +163,36 @@ class _Endpoint:
             if refusal is None:
                 raise
             raise refusal from None
+
+    def run_attempt(self, attempt: Attempt, metadata: Metadata, timeout_s: float) -> None:
+        """Sends `attempt` on the stream, and waits for all its responses.
+
+        Raises:
+            UnansweredError: The requests without a response may have had an effect.
+            RefusedError: They had none.
+        """
+        deadline = time.monotonic() + timeout_s
+        self._connect(timeout_s)
+        self._get_or_create_stream(metadata).run_attempt(attempt, deadline - time.monotonic())
+        if attempt.unanswered_count == 0:
+            return
+        self._is_connected = False
+        refusal = _find_refusal(attempt.error) if isinstance(attempt.error, grpc.RpcError) else None
+        if refusal is None:
+            raise UnansweredError(self.address, attempt.error or f"no response in {timeout_s:.3} s")
+        # The node has answered every message before the one that it refused.
+        if refusal.reason is RefusalReason.INVALID and not attempt.is_first:
+            raise RefusedError(RefusalReason.UNAVAILABLE, refusal.message)
+        raise refusal
+
+    def _get_or_create_stream(self, metadata: Metadata) -> Stream:
+        with self._lock:
+            channel, stream = self._get_or_create_channel(), self._stream
+            if self._is_closed:
+                raise RefusedError(RefusalReason.INVALID, "the client is closed")
+            if stream is None or not stream.is_open():
+                stream = self._stream = Stream(channel, metadata)
+            return stream
 
     def start_health_check(self, timeout_s: float) -> Future[bytes | None]:
         """Returns the running health check, or a new one. Its result is `None` if it fails."""
@@ -180,6 +232,9 @@ class _Endpoint:
         with self._lock:
             if self._channel is silent_channel and self._has_connected and not self._is_closed:
                 self._channel, self._has_connected = self._create_channel(), False
+                if (stream := self._stream) is not None:
+                    self._stream = None
+                    stream.cancel()
                 if self._is_closed:  # A signal handler called `close` during `_create_channel`.
                     self._channel.close()
 
@@ -191,9 +246,7 @@ class _Endpoint:
         message = f"cannot connect to {self.address}: {error.details()}"
         return RefusedError(RefusalReason.UNAVAILABLE, message)
 
-    def _send(
-        self, method: str, request: bytes, metadata: tuple[tuple[str, str], ...], timeout_s: float
-    ) -> bytes:
+    def _send(self, method: str, request: bytes, metadata: Metadata, timeout_s: float) -> bytes:
         channel = self._get_or_create_channel()
         try:
             stub: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(method)
@@ -381,12 +434,31 @@ class Transport:
 
     def call(self, method: str, request: bytes, request_id: bytes | None = None) -> bytes:
         """Repeats a call until it has a result. `request_id` is `None` for a read."""
+        unknown_id = None
+
+        def run_attempt(endpoint: _Endpoint, metadata: Metadata, timeout_s: float) -> bytes:
+            nonlocal unknown_id
+            try:
+                return endpoint.call(method, request, metadata, timeout_s)
+            except grpc.RpcError as error:
+                unknown_id = request_id
+                raise UnansweredError(endpoint.address, error) from None
+
+        try:
+            return self.repeat_attempts(run_attempt)
+        except RefusedError as refusal:
+            raise create_failure(refusal, unknown_id) from None
+
+    def repeat_attempts(
+        self, run_attempt: Callable[[_Endpoint, Metadata, float], _Result]
+    ) -> _Result:
+        """Calls `run_attempt` until it raises no `RefusedError`, or raises the last one."""
         self.claim_connections()
         deadline = self._get_deadline()
         index = self._preferred_index
         if index > 0:
             self._start_probe()
-        backoff_s, attempt_count, has_unknown_attempt = _MIN_BACKOFF_S, 0, False
+        backoff_s, attempt_count = _MIN_BACKOFF_S, 0
         refusal = RefusedError(RefusalReason.UNAVAILABLE, "no node answered")
         tried_indices: set[int] = set()
         while time.monotonic() < deadline:
@@ -396,17 +468,13 @@ class Transport:
             try:
                 metadata = (*self._metadata, self._identity.get_metadata(timeout_s))
                 timeout_s = min(timeout_s, deadline - time.monotonic())
-                return endpoint.call(method, request, metadata, timeout_s)
+                return run_attempt(endpoint, metadata, timeout_s)
             except _PlaintextNodeError as error:
                 reason = RefusalReason.UNAVAILABLE if self._identity.is_pinned() else error.reason
                 refusal = RefusedError(reason, error.message)
             except RefusedError as error:
-                refusal = error
-            except grpc.RpcError as error:
-                has_unknown_attempt = True
-                message = f"{endpoint.address}: {error.code().name}: {error.details()}"
-                refusal = RefusedError(RefusalReason.UNAVAILABLE, message)
-            if refusal.reason in _FINAL_REASONS:
+                refusal = RefusedError(error.reason, error.message)
+            if refusal.is_final():
                 break
             attempt_count += 1
             is_overloaded = refusal.reason is RefusalReason.OVERLOADED
@@ -421,6 +489,4 @@ class Transport:
                 delay_s = backoff_s * random.uniform(0.5, 1)
                 time.sleep(max(0, min(delay_s, deadline - time.monotonic())))
                 backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
-        if has_unknown_attempt and request_id is not None:
-            raise UnknownOutcomeError(request_id, refusal.message)
         raise refusal

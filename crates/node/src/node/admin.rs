@@ -282,6 +282,10 @@ impl Node {
         let context = &self.context;
         context.get_overlay().permits_link(node)
             || self.ranges.iter().any(|range| range.has_member_or_learner(node))
+            || self
+                .ranges
+                .iter()
+                .any(|range| range.data.list_awaited_move_targets().contains(&node))
             || self.catch_ups.has_donor(node)
             || self.failure_detector.reports_to(node)
             || context.get_directory().get_configuration_route().is_some_and(|route| {
