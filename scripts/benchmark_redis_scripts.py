@@ -70,7 +70,9 @@ async def run_connection(
     """Send pipelines to `address` until `end_time`."""
     host, _, port = address.rpartition(":")
     reader, writer = await asyncio.open_connection(host, int(port))
-    suffixes = ["" if workload.has_hot_key else uuid.uuid4().hex for _ in range(workload.depth)]
+    suffixes = [
+        "" if workload.has_hot_key else uuid.uuid4().hex for _ in range(workload.depth)
+    ]
     keys = [prefix + suffix for suffix in suffixes]
     while (start_time := time.monotonic()) < end_time:
         writer.write(b"".join(encode_command(workload, key) for key in keys))
@@ -84,16 +86,22 @@ async def run_connection(
     writer.close()
 
 
-async def run_workload(addresses: list[str], workload: Workload, duration_s: float) -> None:
+async def run_workload(
+    addresses: list[str], workload: Workload, duration_s: float
+) -> None:
     """Run `workload`, and print one line."""
     results, prefix, start_time = Results(), uuid.uuid4().hex, time.monotonic()
     async with asyncio.TaskGroup() as group:
         for address in addresses[: workload.node_count] * workload.connections_per_node:
             group.create_task(
-                run_connection(address, workload, prefix, start_time + duration_s, results)
+                run_connection(
+                    address, workload, prefix, start_time + duration_s, results
+                )
             )
     rate = len(results.counts) / (time.monotonic() - start_time)
-    assert len(set(results.counts)) == len(results.counts), "two increments have the same count"
+    assert len(set(results.counts)) == len(results.counts), (
+        "two increments have the same count"
+    )
     latencies_ms = sorted(results.latencies_ms)
     p50, p99 = (latencies_ms[int(len(latencies_ms) * share)] for share in (0.5, 0.99))
     print(
