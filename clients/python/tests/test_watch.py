@@ -97,3 +97,12 @@ def test_more_watches_than_one_connection_takes(cluster: Cluster, prefix: str) -
         return len(watches)
 
     assert asyncio.run(open_watches()) == 1_100
+
+
+def test_first_update_fails_after_the_timeout() -> None:
+    with start_cluster("--nodes", "1") as cluster:
+        client = Client(cluster.list_endpoints(), timeout_s=1)
+        client.get("key")
+        cluster.inject_fault("pause", 1)
+        with client, pytest.raises(RefusedError, match="no response"):
+            next(client.watch("key"))
