@@ -15,7 +15,7 @@ use super::path::HEAVY_LOSS_RATE;
 pub const MAX_WINDOW_LENGTH: u64 = 128;
 
 /// The loss rate below which a path counts as clean. One loss keeps a path above it for about 20 s.
-pub const CLEAN_LOSS_RATE: f64 = 0.000_01;
+const CLEAN_LOSS_RATE: f64 = 0.000_01;
 const LOW_LOSS_RATE: f64 = 0.002;
 
 /// Returns the non-zero coefficient of symbol `index` in the repair symbol with `seed`.

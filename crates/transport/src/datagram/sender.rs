@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 
 use super::MAX_UNACKNOWLEDGED_BYTES;
-use super::erasure::{CLEAN_LOSS_RATE, Encoder, Redundancy};
+use super::erasure::{Encoder, Redundancy};
 use super::packet::{
     Acknowledgement, BASE_DATAGRAM_SIZE, Cipher, DATAGRAM_OVERHEAD, Datagram,
     ETHERNET_DATAGRAM_SIZE, Header, Kind, MAX_DATAGRAM_SIZE, MAX_OFFSET, Outbox,
@@ -24,10 +24,8 @@ use crate::framing::{FrameKind, encode_frame};
 const REPAIR_INTERVAL_US: u64 = 10_000;
 /// The age from which a repair datagram is sent alone, which protects the tail of a burst.
 const TAIL_REPAIR_DELAY_US: u64 = 16_000;
-/// The full datagrams per repair interval, within the bounds of their size.
-const FULL_GROUP_LENGTH: usize = 5;
-/// The least size of a full datagram on a clean path. Below it, the further headers would outweigh the smaller repair.
-const MIN_CLEAN_DATAGRAM_SIZE: usize = 512;
+/// The full datagrams per repair interval, on a path whose MTU allows that few.
+const JUMBO_GROUP_LENGTH: usize = 5;
 
 /// The time between the transmissions of a backlog.
 const PACING_INTERVAL_US: u64 = 2_000;
@@ -366,20 +364,12 @@ impl DatagramSender {
         self.stream_marker.get_or_insert(Transmission { offset: end, time_us: now_us });
     }
 
-    /// A repair datagram is as large as the largest that it covers, so the size follows the rate. A lossy path gets no small
-    /// datagrams, which would multiply its losses.
+    /// A repair datagram is as large as the largest that it covers, so only a high rate gets jumbo datagrams.
     fn get_chunk_size(&self) -> usize {
-        let size = self.selector.estimate_bytes(REPAIR_INTERVAL_US) / FULL_GROUP_LENGTH;
-        let size = match size < ETHERNET_DATAGRAM_SIZE && self.is_path_clean() {
-            // A size that varied around a path's MTU would hide that some datagrams exceed it.
-            true => size.clamp(MIN_CLEAN_DATAGRAM_SIZE, BASE_DATAGRAM_SIZE),
-            false => size.max(ETHERNET_DATAGRAM_SIZE),
-        };
-        size.min(self.datagram_size) - DATAGRAM_OVERHEAD - SYMBOL_HEADER_SIZE
-    }
-
-    fn is_path_clean(&self) -> bool {
-        self.path.get_loss_rate() < CLEAN_LOSS_RATE && !self.has_many_gaps
+        let size = self.selector.estimate_bytes(REPAIR_INTERVAL_US) / JUMBO_GROUP_LENGTH;
+        size.max(ETHERNET_DATAGRAM_SIZE).min(self.datagram_size)
+            - DATAGRAM_OVERHEAD
+            - SYMBOL_HEADER_SIZE
     }
 
     fn send_range(&mut self, range: Range<u64>, outbox: &mut Outbox, now_us: u64) {

@@ -730,15 +730,3 @@ fn large_values_with_jitter_do_not_wait_for_tcp_under_persistent_loss() {
     let delay_us = measure_max_delay_us(100_000);
     assert!(delay_us < 800_000, "frames wait for lossy TCP: delay_us {delay_us}");
 }
-
-#[test]
-fn clean_path_with_a_low_rate_gets_small_repair_datagrams() {
-    let mut simulation = Simulation::start_busy(13);
-    for _ in 0..2_000 {
-        simulation.send_frame(1_500);
-        simulation.advance_time(6 * STEP_US);
-    }
-    simulation.deliver_all();
-    let byte_ratio = simulation.datagram_bytes as f64 / simulation.frame_bytes as f64;
-    assert!((1.0..1.35).contains(&byte_ratio), "byte_ratio {byte_ratio}");
-}
