@@ -210,6 +210,10 @@ pub struct RuntimeSettings {
     pub congestion_control: String,
     /// Whether busy links between regions use UDP with forward error correction where the network allows it.
     pub use_datagrams: bool,
+    /// Whether a path without recent loss gets a quarter of the repair datagrams. That saves a tenth to a quarter of the bytes
+    /// between regions. It is off because the first losses then delay writes by up to a round trip. Turn it on if the links
+    /// between the regions rarely lose packets. See `journal/bytes-between-regions.md`.
+    pub sparse_repair: bool,
     /// The size of a peer connection's unsent frames from which further frames are dropped.
     pub max_send_buffer_bytes: usize,
     /// The free disk space below which writes that could grow the data are refused.
@@ -228,6 +232,7 @@ impl Default for RuntimeSettings {
             socket_buffer_bytes: 8 << 20,
             congestion_control: "cubic".to_owned(),
             use_datagrams: true,
+            sparse_repair: false,
             max_send_buffer_bytes: 128 << 20,
             min_free_disk_bytes: 1 << 30,
             shutdown_timeout_ms: 15_000,

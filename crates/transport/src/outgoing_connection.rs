@@ -195,6 +195,7 @@ impl OutgoingConnection {
             let mut sender =
                 DatagramSender::new(session, stream.derive_cipher()?, segment_size, counters);
             sender.set_stream_loss(self.stream_loss);
+            sender.set_sparse_repair(endpoint.settings.sparse_repair);
             self.early_frame_sizes.drain(..).for_each(|size| sender.skip_frame(size));
             self.datagram_sender = Some(Box::new(sender));
         }

@@ -15,7 +15,7 @@ use super::path::HEAVY_LOSS_RATE;
 pub const MAX_WINDOW_LENGTH: u64 = 128;
 
 /// The loss rate below which a path counts as clean. One loss keeps a path above it for about 20 s.
-const CLEAN_LOSS_RATE: f64 = 0.000_01;
+pub const CLEAN_LOSS_RATE: f64 = 0.000_01;
 const LOW_LOSS_RATE: f64 = 0.002;
 
 /// Returns the non-zero coefficient of symbol `index` in the repair symbol with `seed`.
@@ -36,6 +36,9 @@ pub struct Redundancy {
 }
 
 impl Redundancy {
+    /// The redundancy of a clean path with `sparse_repair`.
+    pub const SPARSE: Self = Self { group_length: 64, depth: 1 };
+
     /// Gives six repair symbols per expected loss, but at most one per four source symbols unless the loss is heavy.
     pub fn select(loss_rate: f64) -> Self {
         let (group_length, depth) = match loss_rate {

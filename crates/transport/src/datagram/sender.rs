@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 
 use super::MAX_UNACKNOWLEDGED_BYTES;
-use super::erasure::{Encoder, Redundancy};
+use super::erasure::{CLEAN_LOSS_RATE, Encoder, Redundancy};
 use super::packet::{
     Acknowledgement, BASE_DATAGRAM_SIZE, Cipher, DATAGRAM_OVERHEAD, Datagram,
     ETHERNET_DATAGRAM_SIZE, Header, Kind, MAX_DATAGRAM_SIZE, MAX_OFFSET, Outbox,
@@ -24,6 +24,8 @@ use crate::framing::{FrameKind, encode_frame};
 const REPAIR_INTERVAL_US: u64 = 10_000;
 /// The age from which a repair datagram is sent alone, which protects the tail of a burst.
 const TAIL_REPAIR_DELAY_US: u64 = 16_000;
+/// What `sparse_repair` adds to both ages on a clean path.
+const SPARSE_REPAIR_DELAY_US: u64 = 30_000;
 /// The full datagrams per repair interval, on a path whose MTU allows that few.
 const JUMBO_GROUP_LENGTH: usize = 5;
 
@@ -108,6 +110,7 @@ pub struct DatagramSender {
     /// Since when the datagrams wait at the receiver for bytes that only lossy TCP has.
     blocked_since_us: Option<u64>,
     encoder: Encoder,
+    allows_sparse_repair: bool,
     /// The send time of the oldest source datagram that no repair datagram covers.
     unprotected_since_us: Option<u64>,
     /// When unsent bytes last asked for the rate's quota.
@@ -150,6 +153,7 @@ impl DatagramSender {
             stream_lag_us: 0,
             blocked_since_us: None,
             encoder: Encoder::default(),
+            allows_sparse_repair: false,
             unprotected_since_us: None,
             paced_at_us: 0,
             last_number: 0,
@@ -192,6 +196,23 @@ impl DatagramSender {
 
     pub fn set_stream_loss(&mut self, loss: StreamLoss) {
         self.selector.set_stream_loss(loss);
+    }
+
+    /// Sets whether a path without recent loss gets fewer repair datagrams.
+    pub fn set_sparse_repair(&mut self, is_allowed: bool) {
+        self.allows_sparse_repair = is_allowed;
+    }
+
+    fn has_sparse_repair(&self) -> bool {
+        self.allows_sparse_repair
+            && self.path.get_loss_rate() < CLEAN_LOSS_RATE
+            && !self.has_many_gaps
+    }
+
+    /// Returns the time from which the age of the oldest unprotected datagram counts.
+    fn find_repair_start_us(&self) -> Option<u64> {
+        let delay_us = if self.has_sparse_repair() { SPARSE_REPAIR_DELAY_US } else { 0 };
+        self.unprotected_since_us.map(|since_us| since_us + delay_us)
     }
 
     /// Sets whether only persistent loss is a reason for datagrams.
@@ -268,7 +289,7 @@ impl DatagramSender {
     }
 
     fn get_tail_deadline_us(&self) -> u64 {
-        match self.unprotected_since_us {
+        match self.find_repair_start_us() {
             Some(since_us) => since_us + TAIL_REPAIR_DELAY_US,
             None if self.retained.get_size() == 0 => u64::MAX,
             None => self.last_send_us + TAIL_PROBE_DELAY_US,
@@ -375,13 +396,16 @@ impl DatagramSender {
     fn send_range(&mut self, range: Range<u64>, outbox: &mut Outbox, now_us: u64) {
         let min_loss_rate = if self.has_many_gaps { ASSUMED_LOSS_RATE } else { 0.0 };
         let loss_rate = self.path.get_loss_rate().max(min_loss_rate);
-        self.encoder.set_redundancy(Redundancy::select(loss_rate));
+        self.encoder.set_redundancy(match self.has_sparse_repair() {
+            true => Redundancy::SPARSE,
+            false => Redundancy::select(loss_rate),
+        });
         let chunk_size = self.get_chunk_size();
         for offset in range.clone().step_by(chunk_size) {
             let end = range.end.min(offset + chunk_size as u64);
             if self.encoder.needs_repair()
                 || self
-                    .unprotected_since_us
+                    .find_repair_start_us()
                     .is_some_and(|since_us| now_us >= since_us + REPAIR_INTERVAL_US)
             {
                 // The kernel takes a run of datagrams in one call if only the last is shorter.

@@ -730,3 +730,21 @@ fn large_values_with_jitter_do_not_wait_for_tcp_under_persistent_loss() {
     let delay_us = measure_max_delay_us(100_000);
     assert!(delay_us < 800_000, "frames wait for lossy TCP: delay_us {delay_us}");
 }
+
+#[test]
+fn sparse_repair_saves_bytes_only_until_the_path_has_loss() {
+    let [(dense_ratio, _), (sparse_ratio, delay_us)] = [false, true].map(|is_sparse| {
+        let mut simulation = Simulation::start_busy(15);
+        simulation.sender.set_sparse_repair(is_sparse);
+        simulation.send_frames(1_000, 3 * SECOND_US);
+        let byte_ratio = simulation.datagram_bytes as f64 / simulation.frame_bytes as f64;
+        simulation.faults.loss_rate = 0.02;
+        simulation.send_frames(1_000, 2 * SECOND_US);
+        simulation.extra_delays_us.clear();
+        simulation.send_frames(1_000, 10 * SECOND_US);
+        simulation.deliver_all();
+        (byte_ratio, simulation.compute_delay_quantile_us(0.99))
+    });
+    assert!(sparse_ratio < dense_ratio - 0.15, "byte ratios {sparse_ratio} and {dense_ratio}");
+    assert!(delay_us <= 30_000, "delay_us {delay_us}");
+}
