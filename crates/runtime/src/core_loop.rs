@@ -214,13 +214,10 @@ impl CoreLoop {
         measurements.processing_us += end_us - start_us;
         self.node.record_cycle(measurements);
         let min_interval_us = self.node.get_intake().min_cycle_interval_us;
-        self.schedule.record_cycle(start_us..end_us, starts_sync, min_interval_us, has_backlog);
-        if !self.log_writer.is_syncing()
-            && self.cycle.pending.get_count() <= 1
-            && min_interval_us == 0
-        {
-            self.schedule.record_sequential_read();
+        if !self.log_writer.is_syncing() && self.cycle.pending.get_count() <= 1 {
+            self.schedule.record_sequential_read(start_us);
         }
+        self.schedule.record_cycle(start_us..end_us, starts_sync, min_interval_us, has_backlog);
         Ok(())
     }
 

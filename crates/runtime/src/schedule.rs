@@ -50,6 +50,10 @@ pub struct Schedule {
     next_cycle_us: u64,
     /// Whether a pass has given the node input since the last cycle.
     has_pass: bool,
+    /// See [`Self::record_sequential_read`].
+    is_cycle_free: bool,
+    /// The start of the last cycle that has started a sync.
+    last_sync_us: u64,
     frame_deadline_us: Option<u64>,
 }
 
@@ -63,6 +67,8 @@ impl Schedule {
             passes: Pacer { interval_us: flush_interval_us / PASSES_PER_INTERVAL, next_step_us: 0 },
             next_cycle_us: 0,
             has_pass: false,
+            is_cycle_free: false,
+            last_sync_us: 0,
             frame_deadline_us: None,
         }
     }
@@ -107,9 +113,16 @@ impl Schedule {
         has_backlog: bool,
     ) {
         let earliest_us = cycle_us.start + min_interval_us;
-        // Most of a sync's cost is on the log thread.
-        self.cycles
-            .record_step(cycle_us.clone(), if starts_sync { self.cycles.interval_us } else { 0 });
+        if starts_sync {
+            self.last_sync_us = cycle_us.start;
+        }
+        if !std::mem::take(&mut self.is_cycle_free) {
+            // Most of a sync's cost is on the log thread.
+            self.cycles.record_step(
+                cycle_us.clone(),
+                if starts_sync { self.cycles.interval_us } else { 0 },
+            );
+        }
         self.passes.record_step(cycle_us, 0);
         self.next_cycle_us =
             if has_backlog { 0 } else { self.cycles.next_step_us.max(earliest_us) };
@@ -130,12 +143,11 @@ impl Schedule {
         (self.cycles.next_step_us, self.next_cycle_us) = (0, 0);
     }
 
-    /// Notes that the last cycle has only echoed, or served one sequential reader. Between near nodes no pause follows it,
-    /// which would collect nothing and be most of a read's latency.
-    pub fn record_sequential_read(&mut self) {
-        if self.round_trip_us <= MAX_NEAR_ROUND_TRIP_US {
-            self.restore_credit();
-        }
+    /// Notes that the cycle from `start_us` only echoes, or serves one sequential reader. Between near nodes it is not
+    /// charged, because the pause would be most of a read's latency. Under a steady write load the pause collects more.
+    pub fn record_sequential_read(&mut self, start_us: u64) {
+        self.is_cycle_free = self.round_trip_us <= MAX_NEAR_ROUND_TRIP_US
+            && start_us >= self.last_sync_us + BURST_INTERVALS * self.cycles.interval_us;
     }
 
     /// Decides whether the frames of the cycle from `start_us` wait for its sync, which starts at `now_us`. They do on a
@@ -207,20 +219,27 @@ mod tests {
     }
 
     #[test]
-    fn sequential_read_has_no_pause_only_between_near_nodes() {
-        let is_next_cycle_due = |round_trip_us| {
+    fn sequential_read_has_no_pause_only_between_near_nodes_without_writes() {
+        let is_next_cycle_due = |round_trip_us, has_writes| {
             let mut schedule = Schedule::new(INTERVAL_US);
             schedule.set_round_trip(round_trip_us);
-            collect_pauses(&mut schedule, 1_000_000, 300, false);
+            collect_pauses(&mut schedule, 1_000_000, 300, has_writes);
             let start_us = schedule.get_next_step_us(false);
+            schedule.record_sequential_read(start_us);
             schedule.record_cycle(start_us..start_us + 100, false, 0, false);
-            schedule.record_sequential_read();
-            schedule.is_cycle_due(start_us + 100)
+            let is_due = schedule.is_cycle_due(start_us + 100);
+            assert_ne!(
+                collect_pauses(&mut schedule, start_us + 100, 10, true)[0],
+                0,
+                "the node has regained its credit"
+            );
+            is_due
         };
         assert_eq!(
-            [200, 2_000, 20_000, u64::MAX].map(is_next_cycle_due),
+            [200, 2_000, 20_000, u64::MAX].map(|us| is_next_cycle_due(us, false)),
             [true, true, false, false]
         );
+        assert!(!is_next_cycle_due(200, true));
     }
 
     #[test]
