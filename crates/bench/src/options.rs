@@ -16,6 +16,10 @@ pub struct RunOptions {
     pub pin: Option<Pin>,
     /// The count of workers per region; `None` derives it from each region's peak rate.
     pub workers_per_region: Option<usize>,
+    /// The least time between two batches of a worker; `None` for 400 µs. With 2 ms the generator takes a third less CPU
+    /// time. That is not the default because it adds about 1 ms to each latency. Use it where the generator competes with
+    /// the nodes for cores. See `journal/cost-of-a-cycle.md`.
+    pub batch_interval: Option<std::time::Duration>,
     /// This process's part of the traffic.
     pub share: GeneratorShare,
     /// When the first phase starts; `None` for right after the load.

@@ -232,9 +232,10 @@ impl Runner<'_> {
             .iter()
             .map(|worker| (worker.slot.region_index, worker.samples.clone()))
             .collect();
-        let jobs = workers
-            .iter_mut()
-            .map(|worker| worker.run_job(move |session| play_phases(session, start)));
+        let batch_interval = self.options.batch_interval;
+        let jobs = workers.iter_mut().map(|worker| {
+            worker.run_job(move |session| play_phases(session, start, batch_interval))
+        });
         let report_progress = async {
             for (phase_index, (start_s, phase)) in
                 self.context.workload.iter_timed_phases().enumerate()

@@ -16,7 +16,7 @@ use super::session::{Measurement, Pending, Session};
 use super::{Context, WorkerSlot};
 
 /// The least time between two batches. It trades lag against wake-ups, which cost more than the requests.
-const BATCH_INTERVAL: Duration = Duration::from_micros(400);
+const DEFAULT_BATCH_INTERVAL: Duration = Duration::from_micros(400);
 /// The longest sleep before the pacer checks whether the run was cancelled.
 const MAX_SLEEP: Duration = Duration::from_millis(100);
 const MAX_BATCH_SIZE: usize = 1024;
@@ -24,11 +24,16 @@ const MAX_BATCH_SIZE: usize = 1024;
 const MAX_QUEUED_BATCH_COUNT: usize = 256;
 
 /// Plays all phases from `start`, and returns when every request has finished.
-pub(crate) async fn play_phases(mut session: Session, start: Instant) -> Session {
+pub(crate) async fn play_phases(
+    mut session: Session,
+    start: Instant,
+    batch_interval: Option<Duration>,
+) -> Session {
     let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCH_COUNT);
     let pacer = Pacer {
         context: session.context.clone(),
         slot: session.slot,
+        batch_interval: batch_interval.unwrap_or(DEFAULT_BATCH_INTERVAL),
         random: SmallRng::from_os_rng(),
         sender,
     };
@@ -39,7 +44,7 @@ pub(crate) async fn play_phases(mut session: Session, start: Instant) -> Session
             _ = session.handle_completions() => {}
             batch = batches.recv() => {
                 let Some(mut batch) = batch else { break };
-                // A turn of this thread's other tasks can take longer than BATCH_INTERVAL, so one
+                // A turn of this thread's other tasks can take longer than `batch_interval`, so one
                 // batch per turn would never catch up.
                 while batch.len() < MAX_BATCH_SIZE && let Ok(next) = batches.try_recv() {
                     batch.extend(next);
@@ -57,6 +62,7 @@ pub(crate) async fn play_phases(mut session: Session, start: Instant) -> Session
 }
 
 struct Pacer {
+    batch_interval: Duration,
     context: Arc<Context>,
     slot: WorkerSlot,
     /// The source of request IDs.
@@ -85,7 +91,7 @@ impl Pacer {
                     return;
                 }
                 if !is_full {
-                    thread::sleep(BATCH_INTERVAL.saturating_sub(now.elapsed()));
+                    thread::sleep(self.batch_interval.saturating_sub(now.elapsed()));
                 }
             }
         }

@@ -71,6 +71,9 @@ pub struct BenchArguments {
     /// The generator's workers per region [default: one per 75,000 operations/s]
     #[arg(long, value_name = "N")]
     workers_per_region: Option<usize>,
+    /// The least time between two batches of a worker. A longer one saves CPU time, and counts as latency [default: 400]
+    #[arg(long, value_name = "MICROSECONDS", value_parser = clap::value_parser!(u64).range(..=100_000))]
+    batch_interval_us: Option<u64>,
     #[command(flatten)]
     generators: GeneratorArguments,
     #[command(flatten)]
@@ -180,6 +183,7 @@ impl BenchArguments {
             workers_per_region: self
                 .workers_per_region
                 .or(self.etcd_arguments.etcd.then_some(ETCD_WORKERS_PER_REGION)),
+            batch_interval: self.batch_interval_us.map(std::time::Duration::from_micros),
             share: GeneratorShare {
                 regions: generators.generator_regions.clone(),
                 index: generators.generator_index.unwrap_or(0),
