@@ -32,19 +32,7 @@ impl Pacer {
     /// Charges the step that has run during `step_us`, at least `min_charge_us`.
     fn record_step(&mut self, step_us: Range<u64>, min_charge_us: u64) {
         let duration_us = step_us.end - step_us.start;
-        let charge_us = (duration_us
-            * if ({
-                static S: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("T").is_ok_and(|t| t.contains("charge"))
-                });
-                *S
-            }) {
-                256
-            } else {
-                CHARGE_FACTOR
-            })
-        .min(self.interval_us)
-        .max(min_charge_us);
+        let charge_us = (duration_us * CHARGE_FACTOR).min(self.interval_us).max(min_charge_us);
         let full_credit_us = step_us.start.saturating_sub(BURST_INTERVALS * self.interval_us);
         // A backlog of requests skips pauses. As a debt, they would add up to one long pause after it.
         self.next_step_us =

@@ -365,10 +365,6 @@ impl Links {
         link
     }
 
-    pub fn request_echo_by(&mut self, node: NodeId, us: u64) {
-        let p = self.get_peer_mut(node);
-        p.echo_due_us = Some(p.echo_due_us.map_or(us, |d| d.min(us)));
-    }
     pub fn is_pipelined(&self) -> bool {
         self.is_pipelined
     }
@@ -585,13 +581,6 @@ impl Links {
         let promise = self.clock.get_promise(now_us);
         self.next_frame_us = u64::MAX;
         for (&node, peer) in &mut self.peers {
-            if let Some(d) = peer.echo_due_us {
-                if d <= now_us {
-                    peer.needs_echo = true
-                } else {
-                    self.next_frame_us = self.next_frame_us.min(d)
-                }
-            }
             let is_promising = now_us < peer.promises_until_us;
             let control = &mut peer.channels[Channel::Control as usize];
             control.must_send |= peer.needs_echo

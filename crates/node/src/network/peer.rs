@@ -82,7 +82,6 @@ pub(crate) struct Peer {
     /// Whether the peer's current boot has answered recently. A new peer is neither this nor suspected.
     is_reachable: bool,
     pub(super) needs_echo: bool,
-    pub(super) echo_due_us: Option<u64>,
     pub(super) needs_promises: bool,
     pub(super) gossip: Gossip,
     /// The peer's wall clock minus the local monotonic clock.
@@ -384,8 +383,7 @@ impl Peer {
         let heartbeat = (channel == Channel::Control && is_last).then(|| {
             let (echo_us, hold_us) =
                 self.received.map_or((0, 0), |(sent_at_us, at_us)| (sent_at_us, now_us - at_us));
-            let needs_echo =
-                std::mem::take(&mut self.needs_echo) | self.echo_due_us.take().is_some();
+            let needs_echo = std::mem::take(&mut self.needs_echo);
             let needs_promises = std::mem::take(&mut self.needs_promises);
             Heartbeat {
                 sent_at_us: now_us,

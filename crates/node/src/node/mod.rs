@@ -535,18 +535,7 @@ impl Node {
                     let (links, now_us) = (&self.context.links, self.context.get_time_us());
                     let needs_echo =
                         needs_echo && !(range.is_leader() && links.has_fresh_grant(node, now_us));
-                    let slack = u64::from(
-                        range.data.slack.echo_slacks_us
-                            [range.data.nodes.iter().position(|&n| n == node).unwrap()],
-                    );
-                    if needs_echo && slack > 0 {
-                        self.context.links.request_echo_by(node, now_us + slack);
-                    }
-                    self.context.links.request_heartbeats(
-                        node,
-                        needs_echo && slack == 0,
-                        needs_promises,
-                    );
+                    self.context.links.request_heartbeats(node, needs_echo, needs_promises);
                 }
             }
             if let Some(at_us) = wakeup.at_us.filter(|_| range.replica.is_in_cutover()) {

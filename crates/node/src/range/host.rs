@@ -50,14 +50,10 @@ impl RangeHost<'_> {
             instance.proposal.origin,
             own_index,
             self.context.get_time_us(),
-            |from, member| {
+            |member| {
                 let node =
                     *nodes.get(usize::from(member)).filter(|_| named_members.contains(member))?;
-                let from = match from {
-                    Some(m) => *nodes.get(usize::from(m))?,
-                    None => own_id,
-                };
-                links.find_round_trip_us(from, node).filter(|_| !links.is_suspected(node))
+                links.find_round_trip_us(own_id, node).filter(|_| !links.is_suspected(node))
             },
         );
         if find_command(instance).is_some() {

@@ -122,7 +122,7 @@ pub(crate) struct RangeData {
     pub volatile: VolatileState,
     pub supervision: Supervision,
     pub queues: queues::QueueState,
-    pub slack: slack::Slack,
+    slack: slack::Slack,
     /// The oldest log position that a restart needs, if the snapshot file is not current.
     pub dirty_since: Option<LogPosition>,
     /// The horizon floor of the state in the snapshot file, if a delta can bring that state up to date.

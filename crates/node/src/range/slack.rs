@@ -23,9 +23,6 @@ pub(crate) struct Slack {
     /// `None` in the leaderless protocols, where every member waits for every message.
     leader: Option<MemberIndex>,
     quorum_size: usize,
-    pub echo_slacks_us: [u32; 5],
-    by_origin: [[u32; 5]; 5],
-    own: usize,
     /// At the leader: the slack of its own writes on the way to each member. Its own entry is that of its disk.
     proposal_slacks_us: [u32; MAX_MEMBERS],
     /// Whether the round trip to each member is below [`NEAR_ROUND_TRIP_US`].
@@ -45,9 +42,6 @@ impl Slack {
         Self {
             leader,
             quorum_size: epoch.get_quorum_size(),
-            echo_slacks_us: [0; 5],
-            by_origin: [[0; 5]; 5],
-            own: 0,
             proposal_slacks_us,
             is_near: [false; MAX_MEMBERS],
             next_refresh_us: 0,
@@ -61,40 +55,14 @@ impl Slack {
         origin: MemberIndex,
         own_index: Option<MemberIndex>,
         now_us: u64,
-        find_round_trip_us: impl Fn(Option<MemberIndex>, MemberIndex) -> Option<u32>,
+        find_round_trip_us: impl Fn(MemberIndex) -> Option<u32>,
     ) {
         let Some(leader) = self.leader else { return };
         self.origin_until_us[usize::from(origin)] = now_us + ORIGIN_DURATION_US;
         if now_us >= self.next_refresh_us {
             self.next_refresh_us = now_us + REFRESH_INTERVAL_US;
             let round_trips_us =
-                std::array::from_fn(|member| find_round_trip_us(None, member as MemberIndex));
-            if ({
-                static S: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("T").is_ok_and(|t| t.contains("echo"))
-                });
-                *S
-            }) {
-                self.echo_slacks_us = compute_slacks_us(round_trips_us, self.quorum_size);
-            }
-            if ({
-                static S: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                    std::env::var("T").is_ok_and(|t| t.contains("syncslack"))
-                });
-                *S
-            }) {
-                for origin in 0..MAX_MEMBERS {
-                    let paths = std::array::from_fn(|m| {
-                        Some(
-                            (find_round_trip_us(Some(leader), m as u8)?
-                                + find_round_trip_us(Some(origin as u8), m as u8)?)
-                                / 2,
-                        )
-                    });
-                    self.by_origin[origin] = compute_slacks_us(paths, self.quorum_size);
-                }
-            }
-            self.own = own_index.map_or(0, usize::from);
+                std::array::from_fn(|member| find_round_trip_us(member as MemberIndex));
             self.is_near = round_trips_us.map(|us| us.is_some_and(|us| us < NEAR_ROUND_TRIP_US));
             if own_index == Some(leader) {
                 self.proposal_slacks_us = compute_slacks_us(round_trips_us, self.quorum_size);
@@ -114,9 +82,6 @@ impl Slack {
             Message::ProposeEarly { instance, .. } if instance.proposal.origin == leader => {
                 self.proposal_slacks_us[usize::from(receiver)].into()
             }
-            Message::ProposeEarly { instance, .. } => {
-                self.by_origin[usize::from(instance.proposal.origin)][usize::from(receiver)].into()
-            }
             Message::Acknowledge(_)
                 if receiver != leader
                     && !self.is_near[usize::from(receiver)]
@@ -132,16 +97,6 @@ impl Slack {
     pub fn get_record_slack_us(&self, record: &Record) -> u64 {
         match record {
             Record::Execute(_) | Record::Collect { .. } => MAX_SLACK_US,
-            Record::Append(_, entry)
-                if ({
-                    static S: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-                        std::env::var("T").is_ok_and(|t| t.contains("syncslack"))
-                    });
-                    *S
-                }) =>
-            {
-                self.by_origin[usize::from(entry.instance.proposal.origin)][self.own].into()
-            }
             Record::Append(id, entry) if Some(entry.instance.proposal.origin) == self.leader => {
                 self.proposal_slacks_us[usize::from(id.lane)].into()
             }
