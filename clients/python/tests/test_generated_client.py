@@ -5,7 +5,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
-from conftest import start_cluster
+import pytest
+from conftest import Cluster, start_cluster
 
 from epochkv.v1 import epochkv_pb2 as proto
 
@@ -35,3 +36,25 @@ def test_no_call_fails_while_its_node_stops() -> None:
             stop.result()
             assert len(calls) > 10
             assert [call.details() for call in calls if call.exception()] == []
+
+
+def get_refusal(error: grpc.RpcError) -> tuple[grpc.StatusCode, str | None]:
+    return error.code(), dict(error.trailing_metadata()).get("epochkv-refusal")
+
+
+def test_protocol_errors_are_refusals(cluster: Cluster) -> None:
+    request = proto.RequestBatch(requests=[{"get": {"key": bytes(1_000)}}]).SerializeToString()
+    with grpc.insecure_channel(cluster.list_endpoints()[0]) as channel:
+        with pytest.raises(grpc.RpcError) as malformed:
+            channel.unary_unary("/epochkv.v1.KeyValue/Put")(b"\xff", timeout=30)
+        execute = channel.unary_stream("/epochkv.v1.KeyValue/Execute")
+        with pytest.raises(grpc.RpcError) as compressed:
+            list(execute(request, timeout=30, compression=grpc.Compression.Gzip))
+        query = proto.ConfigQuery(text=json.dumps("\u00e9" * 20_000)).SerializeToString()
+        with pytest.raises(grpc.RpcError) as verbose:
+            channel.unary_unary("/epochkv.v1.Admin/Query")(query, timeout=30)
+    assert [get_refusal(raised.value) for raised in (malformed, compressed, verbose)] == [
+        (grpc.StatusCode.INTERNAL, "REFUSAL_REASON_INVALID"),
+        (grpc.StatusCode.UNIMPLEMENTED, "REFUSAL_REASON_INVALID"),
+        (grpc.StatusCode.INVALID_ARGUMENT, "REFUSAL_REASON_INVALID"),
+    ]

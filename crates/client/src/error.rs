@@ -138,6 +138,9 @@ impl From<epochkv_api::Refusal> for Refusal {
     }
 }
 
+/// gRPC's libraries drop trailers above 8 KiB, with the refusal in them, and the encoding can triple a message.
+const MAX_STATUS_MESSAGE_SIZE: usize = 2048;
+
 impl From<Refusal> for Status {
     fn from(refusal: Refusal) -> Self {
         let code = match refusal.reason {
@@ -151,7 +154,9 @@ impl From<Refusal> for Status {
             RefusalReason::Unauthenticated => Code::Unauthenticated,
             RefusalReason::PermissionDenied => Code::PermissionDenied,
         };
-        let mut status = Status::new(code, refusal.message);
+        let mut message = refusal.message;
+        message.truncate(message.floor_char_boundary(MAX_STATUS_MESSAGE_SIZE));
+        let mut status = Status::new(code, message);
         let name = MetadataValue::from_static(refusal.reason.as_str_name());
         status.metadata_mut().insert(REFUSAL_METADATA_KEY, name);
         status

@@ -13,6 +13,7 @@ mod data;
 mod deadline;
 mod health;
 mod http2;
+mod protocol_checks;
 mod request_body;
 mod requests;
 mod scan_queue;
@@ -32,10 +33,10 @@ use futures::TryFutureExt;
 use http_body_util::BodyExt;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
+use tonic::Status;
 use tonic::body::Body;
 use tonic::codegen::{Service, http};
 use tonic::service::Routes;
-use tonic::{Code, Status};
 use tonic_health::pb::health_server::HealthServer;
 
 use self::access::Gate;
@@ -138,6 +139,9 @@ async fn serve_call(
     budget: ConnectionBudget,
     placement: Placement,
 ) -> Result<http::Response<Body>, Refusal> {
+    if let Some(response) = protocol_checks::reject_call(request.headers()) {
+        return Ok(response);
+    }
     let path = request.uri().path();
     if path == stream::EXECUTE_PATH {
         return stream::start_stream(gate, budget, placement, request).await;
@@ -152,18 +156,10 @@ async fn serve_call(
         call: call.clone(),
     });
     let Ok(mut response) = routes.call(request).await;
-    mark_unimplemented_as_refused(response.headers_mut());
+    protocol_checks::mark_unreached_call(response.headers_mut());
     let charge_frame = move |frame| {
         call.record_response(0);
         charge_frame(frame, &call.client)
     };
     Ok(response.map(|body| Body::new(body.map_frame(charge_frame))))
-}
-
-/// Marks a call with an unknown method or compression as having had no effect. The status code stays.
-fn mark_unimplemented_as_refused(headers: &mut http::HeaderMap) {
-    if Status::from_header_map(headers).is_some_and(|status| status.code() == Code::Unimplemented) {
-        let reason = http::HeaderValue::from_static(proto::RefusalReason::Invalid.as_str_name());
-        headers.insert(proto::REFUSAL_METADATA_KEY, reason);
-    }
 }
