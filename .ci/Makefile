@@ -3,7 +3,7 @@
 SETUP_STAGES := $(patsubst .ci/setup/%,setup-%,$(wildcard .ci/setup/*))
 BUILD_STAGES := build-tests build-release build-simulator
 COMPUTE_STAGES := lint simulator model-check
-TIMED_STAGES := test faults upgrade audit operations dashboard python redis etcd grpcurl known-issues demo
+TIMED_STAGES := test faults upgrade audit operations dashboard python redis etcd grpcurl platforms known-issues demo
 EXTENDED_STAGES := mutants model-check-mutants store-mutants install timing-known-issues
 
 .PHONY: all extended fetch flush setup-etcd
@@ -57,13 +57,14 @@ simulator model-check mutants model-check-mutants store-mutants:
 
 test upgrade: build-tests
 $(filter-out test upgrade,$(TIMED_STAGES)): build-release
-upgrade audit dashboard python redis etcd grpcurl known-issues install: %: setup-%
+upgrade audit dashboard python redis etcd grpcurl platforms known-issues install: %: setup-%
 
 # The process tests saturate the disk with syncs: beside them, the median write of `operations` took 40 times as long.
 # So the other suites start after `faults`, which outlasts the process tests of `test`. These rules only order stages.
 filter_selected = $(if $(filter all,$(MAKECMDGOALS)),$(1),$(filter $(MAKECMDGOALS),$(1)))
 $(filter-out test faults,$(TIMED_STAGES)): $(call filter_selected,faults)
 upgrade: $(call filter_selected,operations demo)
+platforms: $(call filter_selected,demo)
 
 test:
 	$(call run_timed,24-31) cargo test --workspace --locked --no-fail-fast
@@ -79,7 +80,7 @@ python redis etcd grpcurl:
 	$(call run_timed,10-12) .ci/suites/$@
 known-issues:
 	$(call run_timed,10-12) .ci/suites/$@ -k deterministic --numprocesses 0
-demo:
+demo platforms:
 	$(call run_timed,8-9) .ci/suites/$@
 
 install:

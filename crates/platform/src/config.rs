@@ -9,6 +9,7 @@ use epochkv_control::NodeInfo;
 use epochkv_node::{NodeConfig, Settings};
 use serde::{Deserialize, Serialize};
 
+pub use crate::node_identity::NodeIdentity;
 use crate::security::TlsFiles;
 use crate::{FaultRules, Limits, machine};
 
@@ -244,7 +245,12 @@ impl Default for RuntimeSettings {
 impl ServerConfig {
     /// Reads and checks the file at `path`. Relative paths in it start at the file's directory.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut config = Self::parse(&std::fs::read_to_string(path)?)?;
+        Self::load_with_identity(path, &NodeIdentity::default())
+    }
+
+    /// Like [`Self::load`], with the fields of `identity` added to the file's.
+    pub fn load_with_identity(path: &Path, identity: &NodeIdentity) -> Result<Self, ConfigError> {
+        let mut config = Self::parse(&identity.add_fields(std::fs::read_to_string(path)?)?)?;
         let tls_paths = config.tls.iter_mut().flat_map(|files| {
             [&mut files.ca_file, &mut files.certificate_file, &mut files.key_file]
         });

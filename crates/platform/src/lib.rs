@@ -7,6 +7,7 @@ pub mod descriptor_budget;
 mod faults;
 mod interface;
 pub mod machine;
+mod node_identity;
 pub mod security;
 
 pub use faults::{FaultInjector, FaultRules};

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use epochkv_platform::config::{LogFormat, LogLevel, LogSettings, ServerConfig};
+use epochkv_platform::config::{LogFormat, LogLevel, LogSettings, NodeIdentity, ServerConfig};
 use epochkv_platform::security::Credentials;
 use epochkv_server::Signals;
 use tracing::Level;
@@ -21,6 +21,18 @@ pub struct Arguments {
     /// The node's TOML configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// The node's ID, if the file has none
+    #[arg(long, env = "EPOCHKV_NODE_ID")]
+    id: Option<u32>,
+    /// The node's region, if the file has none
+    #[arg(long, env = "EPOCHKV_NODE_REGION")]
+    region: Option<String>,
+    /// The node's physical machine, if the file has none
+    #[arg(long, env = "EPOCHKV_NODE_HOST")]
+    host: Option<String>,
+    /// The DNS name or IP address under which clients and nodes reach the listeners, in place of [advertise]
+    #[arg(long, env = "EPOCHKV_NODE_ADDRESS")]
+    address: Option<String>,
     /// Allow listeners outside loopback without TLS and tokens
     #[arg(long)]
     insecure: bool,
@@ -38,7 +50,15 @@ pub async fn run_node(arguments: Arguments) -> Result<ExitStatus> {
         |error| ExitStatus::Usage.into_error(format!("{}: {error}", arguments.config.display()));
     let mut signals = Signals::install()?;
     let path = arguments.config.clone();
-    let Some(config) = signals.run_startup_step(move || ServerConfig::load(&path)).await? else {
+    let Arguments { id, region, host, address, .. } = &arguments;
+    let identity = NodeIdentity {
+        id: *id,
+        region: region.clone(),
+        host: host.clone(),
+        address: address.clone(),
+    };
+    let load_config = move || ServerConfig::load_with_identity(&path, &identity);
+    let Some(config) = signals.run_startup_step(load_config).await? else {
         return Ok(ExitStatus::from_check(!arguments.check));
     };
     let config = config.map_err(convert_error)?;
