@@ -269,6 +269,23 @@ fn replica_behind_slow_links_extends_no_hold() {
 }
 
 #[test]
+fn retry_of_an_extension_restarts_no_duration() {
+    let extension = HoldAction::Extend { hold_id: get_first_hold_id(), ttl_ms: 8_000 };
+    for protocol in PROTOCOLS {
+        for retry_ms in [10_000, 13_000] {
+            let script = [
+                create_hold(CREATION_MS, 0, 3_000),
+                send_hold_request(6_000, 0, "extend", extension.clone()),
+                send_hold_request(retry_ms, 0, "extend", extension.clone()),
+                poll_key("leg/1", 7_000..24_000),
+            ];
+            let report = run_script(protocol.clone(), &script);
+            assert_change_time(&report, Some(CAPACITY), 14_000..15_000);
+        }
+    }
+}
+
+#[test]
 fn late_replica_keeps_the_deadline() {
     let script = [
         inject_fault(CREATION_MS - 1_000, &[2], NodeFault::Pause, 9_000),
@@ -473,6 +490,23 @@ fn stop_of_both_clocks_shortens_no_hold_although_a_minority_restarts() {
             assert_eq!(counter, Some(CAPACITY - 32), "Response at {time_ms} ms");
         }
     }
+}
+
+/// A known issue: the measurements are volatile, so the hold expires 8 s early, although only one node is down at a time.
+#[test]
+#[should_panic(expected = "UnexplainedVersion")]
+fn stop_of_both_clocks_shortens_no_hold_through_a_rolling_restart() {
+    let restarts = (1..=4).flat_map(|node| {
+        inject_fault(RESUME_MS + 3_000 * u64::from(node), &[node], NodeFault::PowerLoss, 300)
+    });
+    let script = [
+        pause_machine(8_000),
+        create_hold(RESUME_MS + 1, 0, 30_000),
+        restarts.collect(),
+        poll_key("leg/1", RESUME_MS + 15_000..RESUME_MS + 35_000),
+    ];
+    let report = run_script(LEADER, &script);
+    assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
 }
 
 #[test]
