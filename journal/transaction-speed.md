@@ -72,3 +72,55 @@ others, so the comparison is unfair to it. It showed no gain, and so is not kept
 - PostgreSQL was not measured beside it.
 
 `mass-expiry` first created its 100,000 holds within one second, which overloaded the cluster before any expired. It now takes ten seconds, without bookings. `hold-rush` is the former file.
+
+## A second pass
+
+A profile with frame pointers, of 15 nodes at 25,000 bookings/s on Shared, gave the views 28%, the store 23%, consensus 8%, and origin and proposer 5%. Most of it is cache misses:
+a view or a queue has left the cache by its next event. A short-lived allocation is a miss too, since `_mi_page_malloc_zero` alone took 3.7%.
+
+It also showed that the core thread ran about 85% of the execution tasks. `RangeTotals::from_range` dereferenced the lent state machine to count paused expiries. That affects plain writes too.
+
+**All changes together**, on Quiet with 45 nodes, in three alternating runs. Each run had the three phases in turn.
+
+| Phase | Before, `80da8ab2` | After |
+|---|---|---|
+| `opening-multi-leg`: the bookings' p99 | 591, 418, 553 | 434, 314, 346 |
+| Its cores; bytes per write | 20.5, 20.8, 20.7; 1,325 | 20.4, 20.4, 20.6; 1,256 |
+| 40,000 bookings/s: p99 | 1,034, 362, 322 | 286, 284, 276 |
+| Its cores; bytes per booking | 21.1, 21.6, 21.4; 3,546, 3,368, 3,363 | 20.6, 20.4, 20.8; 3,012, 3,012, 3,014 |
+| 6,000/s of twelve keys: p99 | 293, 286, 291 | 279, 278, 280 |
+| Its cores; bytes per booking | 18.0, 18.1, 17.9; 23,676 | 17.0, 16.6, 16.7; 17,267 |
+
+The cores fell by only 1 to 7%. My explanation is that a node with less work runs more cycles; I did not count them. I had estimated 28% less CPU time.
+
+**Each change by itself**, on Shared with ten nodes at 12,000 bookings/s, in three alternating rounds at a load average of 50 to 110. The CPU times vary more between rounds than between builds, so
+**they show no single change's gain**. The bytes are steady.
+
+| Build | CPU µs per booking | Bytes per booking | With twelve keys, one run |
+|---|---|---|---|
+| Before | 384, 556, 405 | 4,346 | |
+| Totals do not wait for a task | 484, 477, 369 | 4,330 | |
+| Votes and drains without allocations | 496, 471, 318 | 4,322 | |
+| A table of undecided attempts, notices of fixed size, prefetched views, visits only for late votes | 416, 414, 329 | 4,320 | |
+| Rebased onto the links' encoding by differences, with all visits again | 480, 390, 346 | 3,106 | 21,072 |
+| A `Settle`'s attempts as differences | 354 | 2,825 | 20,096 |
+| Other keys without common prefixes | 431, 362, 305 | 2,741 | 14,338 |
+| Prefetched drains | 484, 356, 323 | 2,744 | |
+
+One profile before and one after the first four rows gave the views 113 and 80 µs per booking, and the store 90 and 76.
+
+**What failed: visits only for late votes.** Every replica visits a view 250 ms after each entry, usually for nothing, which is about 0.7%. `02ac19d0` searched the undecided attempts instead. That moved
+some inquiries by one tick, and `bookings_pass_relays_and_survive_the_loss_of_any_node` took 2,203 ms against its limit of 2,000. `1d3617e8` withdraws it. With 24 kill times for each of 8 nodes, both
+versions have a mean of 605 ms, and 3 and 1 of 192 runs exceed 2,000 ms. So that tail exists without the change too, and its cause is not traced.
+
+**Considered and not built.**
+
+| Idea | Why not |
+|---|---|
+| No views in regions that need not vote | Every region has origins and readers of the hot legs, whose cursor needs every outcome. |
+| `Logged` only to coordinators, which a flag in their votes names | A node that holds a part is not always its sender, so it would miss notices and ask. |
+| One `Settle` for many keys of a range | It needs a total order, and saves about 2.5%. |
+| Outcomes and forgotten attempts as intervals | A new safety rule, for about 2% of the bytes beyond the differences |
+
+**Beyond capacity**, one run each of `5d44774f`: 50,000, 65,000 and 100,000 bookings/s failed 11%, 8% and 44%. Twelve keys at 11,250 and 22,500/s failed nearly every request in the last second, and the runs did not end within 70 s.
+That collapse was not profiled. With two workers per region, the opening had a p99 of 840 in one run and failed 1.3% of its writes in another.
