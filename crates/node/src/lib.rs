@@ -68,7 +68,7 @@ mod transactions;
 mod transfer;
 mod watches;
 
-pub use admission::{Cycle, Intake};
+pub use admission::{Cycle, FairQueue, Intake};
 pub use api::*;
 pub use batch::{Batch, Outputs, SyncedBatch};
 pub use clock::second_clock::SIMULATED_HOST_PREFIX;

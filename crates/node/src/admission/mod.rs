@@ -5,16 +5,21 @@
 //! See `journal/overload.md`.
 
 mod cycle_size;
+mod fair_queue;
 mod peer_load;
 mod processing_delay;
+mod proposer_windows;
 mod queue_limit;
+mod slow_start;
 mod window;
 
 use epochkv_consensus::{EpochLog, NodeId};
 
 use self::cycle_size::CycleSize;
+pub use self::fair_queue::FairQueue;
 use self::peer_load::PeerLoad;
 use self::processing_delay::ProcessingDelay;
+pub(crate) use self::proposer_windows::{Charge, ProposerWindows, Submitter, WaitingTransaction};
 use self::queue_limit::QueueLimit;
 use self::window::Window;
 use crate::{Request, Settings};
@@ -96,7 +101,7 @@ pub struct Cycle {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct PendingLoad {
     pub count: usize,
-    /// Those that a replica works on. The others wait for a route.
+    /// Those that a replica works on. The others wait for a route, or for room at a proposer.
     pub in_flight_count: usize,
     pub bytes: usize,
     /// The count of request numbers from the oldest unanswered one on.
@@ -145,7 +150,8 @@ impl Admission {
         self.own_delay.get_delay_ms()
     }
 
-    fn get_limiting_delay_ms(&self) -> u16 {
+    /// Returns the delay of the nodes that execute the requests of this one.
+    pub fn get_limiting_delay_ms(&self) -> u16 {
         self.get_own_delay_ms().max(self.peers.get_limiting_delay_ms() / PEER_DELAY_DIVISOR)
     }
 

@@ -36,8 +36,9 @@ pub(crate) enum TransactionMessage {
     Submit(PartSubmission),
     /// To the origin: the part will never be proposed.
     Refusal { attempt: Attempt, part_index: u16, refusal: PartRefusal },
-    /// To an origin: the shortest lead with which all its parts since the last such message would have been in time.
-    ArrivalDelay { delay_us: u32 },
+    /// To an origin: the shortest lead with which all its parts since the last such message would have been in time, and
+    /// the processing delay of the sender and its peers.
+    ArrivalDelay { delay_us: u32, processing_delay_ms: u16 },
     /// From an origin: answer with `Proposers` if the range of `key` takes parts.
     QueryProposers { key: Bytes },
     /// To an origin: the proposers of the range of `key`, which takes parts.

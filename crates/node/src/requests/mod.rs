@@ -123,6 +123,8 @@ pub(crate) struct RequestRouter {
     query_response: Option<Response>,
     /// The requests in [`Location::Origin`] that the origin has not taken yet.
     new_transactions: Vec<u64>,
+    /// The count of those that the origin has taken, and not admitted.
+    waiting_transaction_count: usize,
     lookup_responses: Vec<InternalResponse>,
     component_responses: Vec<InternalResponse>,
     watch_responses: Vec<InternalResponse>,
@@ -141,7 +143,8 @@ impl RequestRouter {
     fn get_load(&self) -> PendingLoad {
         PendingLoad {
             count: self.pending.get_count(),
-            in_flight_count: self.pending.get_count().saturating_sub(self.queued.len()),
+            in_flight_count: (self.pending.get_count())
+                .saturating_sub(self.queued.len() + self.waiting_transaction_count),
             bytes: self.pending.get_bytes(),
             slot_count: self.pending.get_slot_count(),
         }

@@ -12,8 +12,8 @@ use epochkv_kv::{
 
 use super::first_use::may_have_lost_record;
 use super::submission::{encode_part_payload, has_time_for};
-use super::{Location, PendingRequest, RequestRouter};
-use crate::admission::Admission;
+use super::{Caller, Location, PendingRequest, RequestRouter};
+use crate::admission::{Admission, Submitter};
 use crate::context::NodeContext;
 use crate::format::PartRefusal;
 use crate::memory::{Fullness, Recipient};
@@ -94,6 +94,27 @@ impl RequestRouter {
         let pending = self.pending.find(request_number)?;
         let Request::Transaction(transaction) = &pending.request else { return None };
         Some((transaction, pending.first_use_s))
+    }
+
+    /// Returns the submitter of the unanswered transaction `request_number`, and the time of its arrival.
+    pub fn find_submitter(&self, request_number: u64) -> Option<(Submitter, u64)> {
+        let pending = self.pending.find(request_number)?;
+        let submitter = match pending.caller {
+            Caller::Client { client, is_ordered, .. } => Submitter::Client { client, is_ordered },
+            _ if pending.request.has_priority() => Submitter::ExpiryTimer,
+            _ => Submitter::Holds,
+        };
+        Some((submitter, pending.arrived_at_us))
+    }
+
+    /// Sets the count of the transactions that wait for room at a proposer. They cause no work, so the window omits them.
+    pub fn set_waiting_transaction_count(&mut self, count: usize) {
+        self.waiting_transaction_count = count;
+    }
+
+    /// Returns the processing delay of this node and of the peers that its proposals need.
+    pub fn get_limiting_delay_ms(&self) -> u16 {
+        self.admission.get_limiting_delay_ms()
     }
 
     /// Sets the count of the attempts of a transaction that may have taken effect. Unless it is 0, a refusal or a timeout

@@ -96,8 +96,9 @@ impl Transactions {
                 self.origin.handle_refusal(attempt, part_index, refusal, parts),
                 parts,
             ),
-            TransactionMessage::ArrivalDelay { delay_us } => {
-                self.origin.handle_arrival_delay(source, delay_us, parts.context.get_time_us())
+            TransactionMessage::ArrivalDelay { delay_us, processing_delay_ms } => {
+                let now_us = parts.context.get_time_us();
+                self.origin.handle_arrival_delay(source, delay_us, processing_delay_ms, now_us)
             }
             TransactionMessage::QueryProposers { key } => {
                 self.proposer_queries.add_query(source, key, parts)
@@ -137,7 +138,7 @@ impl Transactions {
     /// Runs at each tick, ahead of the polls.
     pub fn handle_tick(&mut self, parts: &mut NodeParts) {
         self.origin.handle_tick(parts);
-        self.proposer.handle_tick(parts.context);
+        self.proposer.handle_tick(parts.requests.get_limiting_delay_ms(), parts.context);
         self.proposer_queries.handle_tick(parts.context.get_time_us());
         self.views.handle_tick(&self.drain_pause, parts);
     }

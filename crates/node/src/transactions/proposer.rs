@@ -148,7 +148,7 @@ impl Proposer {
         self.held.len()
     }
 
-    pub fn handle_tick(&mut self, context: &mut NodeContext) {
+    pub fn handle_tick(&mut self, processing_delay_ms: u16, context: &mut NodeContext) {
         if self.released_until.is_none() {
             return;
         }
@@ -160,8 +160,8 @@ impl Proposer {
             self.limit_promise(context);
         }
         for (origin, delay_us) in self.arrival_delays_us.drain() {
-            context
-                .send_transaction_message(origin, &TransactionMessage::ArrivalDelay { delay_us });
+            let message = TransactionMessage::ArrivalDelay { delay_us, processing_delay_ms };
+            context.send_transaction_message(origin, &message);
         }
     }
 }

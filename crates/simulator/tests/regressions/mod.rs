@@ -29,6 +29,7 @@ mod slow_nodes_in_moves;
 mod splits;
 mod switches;
 mod transaction_origin;
+mod transaction_overload;
 mod transaction_recovery;
 mod transaction_rules;
 mod transfers;

@@ -21,10 +21,15 @@ const OUTLIER_COUNT: usize = 2;
 /// How long a report may raise the lead above the estimate. An overload must not outlast itself at a rarely used origin.
 const SAMPLE_LIFETIME_US: u64 = 2_000_000;
 
+/// From this processing delay on, a long arrival delay is no outlier but the start of a trend, and each late part adds load.
+const MIN_BUSY_DELAY_MS: u16 = 10;
+
 #[derive(Debug)]
 struct ArrivalDelays {
     /// The expiry time and the delay of each report, newest first.
     samples_us: [(u64, u32); SAMPLE_COUNT],
+    /// That of the newest report.
+    processing_delay_ms: u16,
     lead_us: u32,
     /// When `lead_us` must be computed again.
     expires_at_us: u64,
@@ -32,12 +37,18 @@ struct ArrivalDelays {
 
 impl Default for ArrivalDelays {
     fn default() -> Self {
-        Self { samples_us: [(0, MAX_LEAD_US); SAMPLE_COUNT], lead_us: 0, expires_at_us: 0 }
+        Self {
+            samples_us: [(0, MAX_LEAD_US); SAMPLE_COUNT],
+            processing_delay_ms: 0,
+            lead_us: 0,
+            expires_at_us: 0,
+        }
     }
 }
 
 impl ArrivalDelays {
-    fn record_delay(&mut self, delay_us: u32, now_us: u64) {
+    fn record_delay(&mut self, delay_us: u32, processing_delay_ms: u16, now_us: u64) {
+        self.processing_delay_ms = processing_delay_ms;
         self.samples_us.rotate_right(1);
         self.samples_us[0] = (now_us + SAMPLE_LIFETIME_US, delay_us.min(MAX_LEAD_US));
         self.expires_at_us = 0;
@@ -50,7 +61,12 @@ impl ArrivalDelays {
                 if now_us < expires_at_us { delay_us } else { delay_us.min(estimate_us) }
             });
             delays_us.sort_unstable();
-            self.lead_us = delays_us[SAMPLE_COUNT - 1 - OUTLIER_COUNT] + MARGIN_US;
+            let is_busy =
+                self.processing_delay_ms >= MIN_BUSY_DELAY_MS && now_us < self.samples_us[0].0;
+            self.lead_us = match is_busy {
+                true => delays_us[SAMPLE_COUNT - 1] + 1000 * u32::from(self.processing_delay_ms),
+                false => delays_us[SAMPLE_COUNT - 1 - OUTLIER_COUNT] + MARGIN_US,
+            };
             self.expires_at_us = now_us + SAMPLE_LIFETIME_US / 4;
         }
         self.lead_us
@@ -67,8 +83,14 @@ impl LeadTable {
         delays.get_lead_us(|| estimate_delay_us(proposer, context), context.get_time_us())
     }
 
-    pub fn record_delay(&mut self, proposer: NodeId, delay_us: u32, now_us: u64) {
-        self.0.entry(proposer).or_default().record_delay(delay_us, now_us);
+    pub fn record_delay(
+        &mut self,
+        proposer: NodeId,
+        delay_us: u32,
+        processing_delay_ms: u16,
+        now_us: u64,
+    ) {
+        self.0.entry(proposer).or_default().record_delay(delay_us, processing_delay_ms, now_us);
     }
 }
 
@@ -91,7 +113,7 @@ mod tests {
     fn lead_ignores_single_pauses_and_follows_a_lasting_delay_until_it_is_outdated() {
         let mut delays = ArrivalDelays::default();
         let mut record_delays = |count: usize, delay_us, now_us| {
-            (0..count).for_each(|_| delays.record_delay(delay_us, now_us));
+            (0..count).for_each(|_| delays.record_delay(delay_us, 0, now_us));
             delays.get_lead_us(|| INITIAL_DELAY_US, now_us) - MARGIN_US
         };
         assert_eq!(record_delays(OUTLIER_COUNT, 40_000, 1), INITIAL_DELAY_US);

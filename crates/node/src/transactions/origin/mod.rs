@@ -32,7 +32,7 @@ use self::proposers::{NoProposer, ProposerTable, report_unrouted_key};
 pub(super) use self::reports::VoidPart;
 use super::NodeParts;
 use super::inquiry_budget::InquiryBudget;
-use crate::admission::Admission;
+use crate::admission::{Admission, Charge, ProposerWindows, WaitingTransaction};
 use crate::context::NodeContext;
 use crate::format::{MAX_LEAD_US, PartSubmission, TransactionMessage};
 use crate::requests::limit_result;
@@ -45,7 +45,7 @@ const STAMP_MODULUS: u64 = 16;
 /// What a transaction does until one of its attempts has a verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
-    /// It is in `Origin::ready`, or waits for a range.
+    /// It is in `Origin::ready`, or waits for a range or a window.
     Starting,
     /// It starts again at the next tick.
     Postponed,
@@ -73,6 +73,8 @@ struct PendingTransaction {
     /// The size of the results in `attempts`.
     result_bytes: usize,
     release: Release,
+    /// That of its last attempt; empty while it waits for the next one.
+    charge: Charge,
 }
 
 impl PendingTransaction {
@@ -105,6 +107,7 @@ pub(super) struct Origin {
     ready: Vec<u64>,
     proposers: ProposerTable,
     leads: LeadTable,
+    windows: ProposerWindows,
     inquiries: InquiryBudget,
     sold_out_keys: SoldOutKeys,
     /// The sum of [`PendingTransaction::result_bytes`].
@@ -123,7 +126,10 @@ impl Origin {
     /// Returns the monotonic time by which [`Self::advance`] must run.
     #[inline]
     pub fn get_next_deadline_us(&self) -> u64 {
-        if self.ready.is_empty() { self.proposers.get_next_deadline_us() } else { 0 }
+        match self.ready.is_empty() {
+            true => self.proposers.get_next_deadline_us().min(self.windows.get_next_deadline_us()),
+            false => 0,
+        }
     }
 
     /// Starts the attempts that are due. It runs just before their parts leave, so that the stamps need the least lead.
@@ -138,9 +144,13 @@ impl Origin {
             self.add_transaction(request_number, parts);
         }
         let mut proposers = Vec::new();
+        while let Some(request_number) = self.windows.take_waiter(parts.context.get_time_us()) {
+            self.start_attempt(request_number, &mut proposers, parts);
+        }
         for request_number in std::mem::take(&mut self.ready) {
             self.start_attempt(request_number, &mut proposers, parts);
         }
+        parts.requests.set_waiting_transaction_count(self.windows.get_waiting_count());
         self.ready.extend(self.proposers.send_queries(parts));
         proposers.retain(|&node| node != parts.context.get_own_id());
         proposers.into_iter().for_each(|node| monitor_proposer(node, parts));
@@ -163,12 +173,13 @@ impl Origin {
             has_record: false,
             result_bytes: 0,
             release: Release::Immediately,
+            charge: Charge::new(),
         };
         self.transactions.insert(get_counter(request_number), pending);
         self.ready.push(request_number);
     }
 
-    /// Sends the parts of a new attempt, unless a key has no proposer. Adds their proposers to `used_proposers`.
+    /// Sends the parts of a new attempt, unless a key has no proposer or a window is full. Adds their proposers to `used_proposers`.
     fn start_attempt(
         &mut self,
         request_number: u64,
@@ -183,6 +194,8 @@ impl Origin {
         else {
             return;
         };
+        // Each attempt passes the windows, so that late parts add no load.
+        self.windows.remove_charge(&std::mem::take(&mut pending.charge));
         let (now_us, context) = (parts.context.get_time_us(), &mut *parts.context);
         let (mut states, mut lead_us) =
             (Vec::with_capacity(pending.keys.len()), pending.min_lead_us);
@@ -202,6 +215,12 @@ impl Origin {
                 confirmed_at_us: 0,
             });
         }
+        let charge = Charge::from_iter(states.iter().map(|state| state.proposer));
+        if let Some(proposer) = self.windows.find_full_proposer(&charge, now_us) {
+            return self.wait_for_window(request_number, proposer, parts);
+        }
+        self.windows.add_charge(&charge, self.mean_latency_us, now_us);
+        pending.charge = charge;
         let clock = context.links.get_clock(now_us);
         let earliest = (clock.0 + u64::from(lead_us)).max(pending.last_stamp.0 + 1);
         let aligned = earliest.next_multiple_of(self.sold_out_keys.get_alignment_us(transaction));
@@ -231,6 +250,29 @@ impl Origin {
             follows_record: pending.has_record,
         });
         pending.publish_open_attempts(parts);
+    }
+
+    fn wait_for_window(&mut self, request_number: u64, proposer: NodeId, parts: &NodeParts) {
+        let (submitter, arrived_at_us) =
+            parts.requests.find_submitter(request_number).expect("the request is pending");
+        let item = WaitingTransaction { request_number, arrived_at_us };
+        self.windows.add_waiter(proposer, submitter, item);
+    }
+
+    /// Runs at each tick, and refuses the transactions that have waited too long for a window.
+    fn adapt_windows(&mut self, parts: &mut NodeParts) {
+        let context = &*parts.context;
+        let max_wait_us = context.get_settings().request_timeout_ms * 1000 / 2;
+        let own_delay_ms = context.links.get_own_processing_delay_ms();
+        for request_number in
+            self.windows.handle_tick(own_delay_ms, max_wait_us, context.get_time_us())
+        {
+            if self.transactions.contains_key(&get_counter(request_number)) {
+                parts.context.count_event("transaction_shed");
+                self.refuse_transaction(get_counter(request_number), Refusal::Overloaded, parts);
+            }
+        }
+        parts.requests.set_waiting_transaction_count(self.windows.get_waiting_count());
     }
 
     fn wait_for_proposer(
@@ -298,6 +340,7 @@ impl Origin {
     fn remove_transaction(&mut self, counter: u32) -> PendingTransaction {
         let pending = self.transactions.remove(&counter).expect("the transaction is pending");
         self.result_bytes -= pending.result_bytes;
+        self.windows.remove_charge(&pending.charge);
         pending
     }
 
@@ -313,6 +356,7 @@ impl Origin {
         let Some((transaction, _)) = parts.requests.find_transaction(pending.request_number) else {
             return;
         };
+        self.windows.record_completion(&pending.charge);
         let attempt = pending.attempts.remove(index);
         let latency_us = parts.context.get_time_us().saturating_sub(attempt.due_at_us);
         self.mean_latency_us = (63 * self.mean_latency_us + latency_us) / 64;

@@ -91,6 +91,7 @@ impl Origin {
     }
 
     pub fn handle_tick(&mut self, parts: &mut NodeParts) {
+        self.adapt_windows(parts);
         let (now_us, requests) = (parts.context.get_time_us(), &*parts.requests);
         let is_pending = |request_number| requests.find_request(request_number).is_some();
         self.proposers.handle_tick(is_pending, now_us);

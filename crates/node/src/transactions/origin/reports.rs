@@ -252,8 +252,15 @@ impl Origin {
         self.ready.extend(self.proposers.record_proposers(key, nodes, parts));
     }
 
-    pub fn handle_arrival_delay(&mut self, proposer: NodeId, delay_us: u32, now_us: u64) {
-        self.leads.record_delay(proposer, delay_us, now_us);
+    pub fn handle_arrival_delay(
+        &mut self,
+        proposer: NodeId,
+        delay_us: u32,
+        processing_delay_ms: u16,
+        now_us: u64,
+    ) {
+        self.windows.record_delay(proposer, processing_delay_ms, now_us);
+        self.leads.record_delay(proposer, delay_us, processing_delay_ms, now_us);
     }
 }
 

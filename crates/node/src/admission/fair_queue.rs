@@ -1,0 +1,82 @@
+//! A queue that serves its clients in turn, so that no client's backlog delays another's requests.
+
+use std::collections::VecDeque;
+use std::hash::Hash;
+
+use rustc_hash::FxHashMap;
+
+/// One FIFO queue per client `C`, served round-robin.
+#[derive(Debug)]
+pub struct FairQueue<C, T> {
+    /// The non-empty queue of each client.
+    queues: FxHashMap<C, VecDeque<T>>,
+    /// The keys of `queues`, in the order of their turns.
+    turns: VecDeque<C>,
+    length: usize,
+}
+
+impl<C, T> Default for FairQueue<C, T> {
+    fn default() -> Self {
+        Self { queues: FxHashMap::default(), turns: VecDeque::new(), length: 0 }
+    }
+}
+
+impl<C: Copy + Eq + Hash, T> FairQueue<C, T> {
+    /// Returns the count of all clients' items.
+    pub fn get_length(&self) -> usize {
+        self.length
+    }
+
+    /// Returns whether no client has an item.
+    pub fn is_empty(&self) -> bool {
+        self.length == 0
+    }
+
+    /// Adds `item` behind the other items of `client`.
+    pub fn push_back(&mut self, client: C, item: T) {
+        self.add_to_queue(client).push_back(item);
+    }
+
+    /// Adds `item` to the items of `client`, which are in ascending order.
+    pub fn insert_sorted(&mut self, client: C, item: T)
+    where
+        T: Ord,
+    {
+        let queue = self.add_to_queue(client);
+        queue.insert(queue.partition_point(|other| *other < item), item);
+    }
+
+    /// Returns the queue of `client`, to which the caller adds one item.
+    fn add_to_queue(&mut self, client: C) -> &mut VecDeque<T> {
+        self.length += 1;
+        self.queues.entry(client).or_insert_with(|| {
+            self.turns.push_back(client);
+            VecDeque::new()
+        })
+    }
+
+    /// Removes the first item of the client whose turn it is, and ends that turn.
+    pub fn pop_front(&mut self) -> Option<T> {
+        let client = self.turns.pop_front()?;
+        let queue = self.queues.get_mut(&client).expect("a client with a turn has a queue");
+        let item = queue.pop_front();
+        self.length -= 1;
+        match queue.is_empty() {
+            true => _ = self.queues.remove(&client),
+            false => self.turns.push_back(client),
+        }
+        item
+    }
+
+    /// Removes each client's first items while `is_expired` holds, and passes them to `refuse`.
+    pub fn remove_oldest(&mut self, is_expired: impl Fn(C, &T) -> bool, mut refuse: impl FnMut(T)) {
+        self.queues.retain(|&client, queue| {
+            while let Some(item) = queue.pop_front_if(|item| is_expired(client, item)) {
+                self.length -= 1;
+                refuse(item);
+            }
+            !queue.is_empty()
+        });
+        self.turns.retain(|client| self.queues.contains_key(client));
+    }
+}

@@ -1,0 +1,89 @@
+//! Transactions beyond the CPU time of their keys' replicas. The origins are other nodes, which stay idle.
+
+use std::ops::Range;
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_kv::{Operation, Transaction, TransactionOperation};
+use epochkv_node::Request;
+use epochkv_simulator::{Action, CpuCosts, RunReport, Scenario};
+
+use super::scripts::*;
+
+/// The most bookings per second that the replicas sustain without a refusal.
+const CAPACITY_PER_S: u64 = 1_200;
+/// They hold the configuration log, and nodes 6 to 10 the keys.
+const ORIGINS: [u32; 3] = [1, 2, 3];
+const LOAD_START_MS: u64 = 3_000;
+
+/// Returns `rate_per_s` bookings of two legs and a record during `times_ms`.
+fn send_bookings(times_ms: Range<u64>, rate_per_s: u64) -> Script {
+    let times_us =
+        (times_ms.start * 1000..times_ms.end * 1000).step_by(1_000_000 / rate_per_s as usize);
+    let send_booking = |(index, time_us): (usize, u64)| {
+        let keys =
+            [format!("a/{}", index % 7), format!("b/{}", index % 11), format!("c/{time_us}")];
+        let operations = keys.map(|key| TransactionOperation {
+            key: key.into(),
+            operation: Operation::Add { delta: 1, min: None, max: None, if_present: false },
+            is_required: true,
+        });
+        let request_id = format!("booking-{time_us}").into();
+        let transaction =
+            Transaction { request_id, operations: operations.into(), returns_values: false };
+        let origin = NodeId(ORIGINS[index % ORIGINS.len()]);
+        (time_us, Action::SendMeasured(origin, Request::Transaction(transaction)))
+    };
+    times_us.enumerate().map(send_booking).collect()
+}
+
+fn run_load(parts: &[Script]) -> RunReport {
+    let scenario = Scenario {
+        cpu_costs: CpuCosts {
+            request_us: 20,
+            input_us: 5,
+            frame_kib_us: 1_500,
+            slowdown_factor: 1,
+        },
+        has_follow_up_reads: false,
+        ..create_idle_scenario(PinnedProtocol::Timestamp, parts)
+    };
+    run_passing_scenario(scenario.with_delmora_regions(2))
+}
+
+/// Returns the sorted latencies of the requests of `times_ms` that have a result.
+fn list_latencies_ms(report: &RunReport, times_ms: Range<u64>) -> Vec<u64> {
+    let requests = report.scripted_requests.iter();
+    let requests = requests.filter(|request| times_ms.contains(&(request.time_us / 1000)));
+    let mut latencies_ms =
+        Vec::from_iter(requests.filter_map(|request| Some(request.latency_us? / 1000)));
+    latencies_ms.sort_unstable();
+    latencies_ms
+}
+
+#[test]
+fn three_times_the_capacity_keeps_the_goodput_and_does_not_outlast_the_burst() {
+    let report = run_load(&[
+        send_bookings(LOAD_START_MS..11_000, 3 * CAPACITY_PER_S),
+        send_bookings(11_000..14_000, CAPACITY_PER_S / 2),
+    ]);
+    for name in ["request_timeout", "sim_response_unknown", "key_stalled"] {
+        assert_eq!(report.load_counters.get_count(name), 0, "{name}");
+    }
+    let overloaded_ms = list_latencies_ms(&report, 6_000..11_000);
+    let goodput_per_s = overloaded_ms.len() as u64 / 5;
+    assert!(goodput_per_s >= CAPACITY_PER_S * 9 / 10, "goodput_per_s {goodput_per_s}");
+    assert!(overloaded_ms.last() < Some(&1_500), "latency_ms {:?}", overloaded_ms.last());
+    let recovered_ms = list_latencies_ms(&report, 12_000..14_000);
+    assert!(recovered_ms.len() as u64 >= CAPACITY_PER_S, "result_count {}", recovered_ms.len());
+    assert!(recovered_ms.last() < Some(&600), "latency_ms {:?}", recovered_ms.last());
+}
+
+#[test]
+fn load_near_the_capacity_is_not_refused() {
+    let script = [
+        send_bookings(LOAD_START_MS..5_000, CAPACITY_PER_S / 2),
+        send_bookings(5_000..9_000, CAPACITY_PER_S * 9 / 10),
+    ];
+    let result_count = list_latencies_ms(&run_load(&script), 0..u64::MAX).len();
+    assert_eq!(result_count, script.concat().len());
+}
