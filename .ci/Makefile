@@ -3,7 +3,7 @@
 SETUP_STAGES := $(patsubst .ci/setup/%,setup-%,$(wildcard .ci/setup/*))
 BUILD_STAGES := build-tests build-release build-simulator
 COMPUTE_STAGES := lint simulator model-check
-TIMED_STAGES := test faults upgrade audit operations dashboard python redis etcd grpcurl platforms known-issues demo
+TIMED_STAGES := test faults backups upgrade audit operations dashboard python redis etcd grpcurl platforms known-issues demo
 EXTENDED_STAGES := mutants model-check-mutants store-mutants install timing-known-issues
 
 .PHONY: all extended fetch flush setup-etcd
@@ -55,9 +55,9 @@ simulator model-check mutants model-check-mutants store-mutants:
 
 # Timed stages. Each CPU set has at least twice the CPUs that its stages use on average.
 
-test upgrade: build-tests
-$(filter-out test upgrade,$(TIMED_STAGES)): build-release
-upgrade audit dashboard python redis etcd grpcurl platforms known-issues install: %: setup-%
+test backups upgrade: build-tests
+$(filter-out test backups upgrade,$(TIMED_STAGES)): build-release
+backups upgrade audit dashboard python redis etcd grpcurl platforms known-issues install: %: setup-%
 
 # The process tests saturate the disk with syncs: beside them, the median write of `operations` took 40 times as long.
 # So the other suites start after `faults`, which outlasts the process tests of `test`. These rules only order stages.
@@ -74,7 +74,7 @@ audit:
 	$(call run_timed,20-23) .ci/suites/$@
 operations upgrade:
 	$(call run_timed,16-19) .ci/suites/$@
-dashboard:
+backups dashboard:
 	$(call run_timed,13-15) .ci/suites/$@
 python redis etcd grpcurl:
 	$(call run_timed,10-12) .ci/suites/$@

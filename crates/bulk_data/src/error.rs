@@ -22,6 +22,14 @@ pub enum Error {
         /// The cause.
         message: String,
     },
+    /// The cluster cannot list its changes since a backup.
+    #[error("{base} cannot be a base: {cause}; take a full backup")]
+    UnusableBase {
+        /// The directory or URL of that backup.
+        base: String,
+        /// The cause.
+        cause: String,
+    },
     /// The cluster is not in the state that the operation needs.
     #[error("{0}")]
     Precondition(String),

@@ -1,4 +1,4 @@
-//! Writes keys and values in key order, from a snapshot or from scans.
+//! Writes keys and values in key order, from a snapshot, a backup or scans.
 //!
 //! Ranges are scanned at the same time, each into its own buffer, which moves to a temporary file when it is large.
 
@@ -7,10 +7,11 @@ use std::io::Write;
 use bytes::Bytes;
 use epochkv_api::{ClusterVersion, Directory, KeyInterval};
 use epochkv_client::{AdminClient, Client, ReadResult, Scan};
+use epochkv_kv::BackupItem;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 
-use crate::backup::{Snapshot, SnapshotScope, connect_all_nodes, find_cluster_version};
+use crate::backup::{Backup, Snapshot, SnapshotScope, connect_all_nodes, find_cluster_version};
 use crate::format::Format;
 use crate::load::connect_bulk_client;
 use crate::temporary_copy::PageBuffer;
@@ -53,7 +54,7 @@ pub async fn export_records(
 }
 
 /// An endpoint that reports a version below 5 may be cut off, so then all nodes are asked.
-async fn supports_transactions(admin: &AdminClient) -> Result<bool> {
+pub(crate) async fn supports_transactions(admin: &AdminClient) -> Result<bool> {
     Ok(admin.get_endpoint_status().await?.cluster_version >= ClusterVersion::V5
         || find_cluster_version(&admin.survey_cluster().await?) >= Some(ClusterVersion::V5))
 }
@@ -71,14 +72,46 @@ async fn export_snapshot(
             progress.report_notice("a snapshot calls the nodes at their advertised addresses; --no-snapshot needs only one endpoint");
         }
     })?;
+    let read_part = |index| snapshot.read_part(index);
+    write_parts(snapshot.get_part_count(), read_part, options, output, progress)
+}
+
+/// Writes the present keys of `options` in `backup` to `output`, and returns their count.
+pub fn export_backup(
+    backup: &Backup,
+    options: &ExportOptions,
+    output: &mut impl Write,
+    progress: &dyn ProgressReporter,
+) -> Result<u64> {
+    if backup.get_gaps().incomplete_keys.iter().any(|keys| keys.overlaps(&options.interval)) {
+        progress.report_notice("the backup may lack acknowledged writes of the selected keys; `restore --dry-run` lists them");
+    }
+    write_parts(
+        backup.get_file_count(),
+        |index| backup.read_items(index),
+        options,
+        output,
+        progress,
+    )
+}
+
+/// Writes the selected keys of the parts that `read_part` returns, which are in key order.
+fn write_parts(
+    part_count: usize,
+    read_part: impl Fn(usize) -> Result<Vec<BackupItem>> + Sync,
+    options: &ExportOptions,
+    output: &mut impl Write,
+    progress: &dyn ProgressReporter,
+) -> Result<u64> {
     let read_present_keys = |index: usize| -> Result<Vec<_>> {
-        let states = snapshot.read_part(index)?.into_iter().filter_map(|item| {
+        let items = read_part(index)?.into_iter();
+        let states = items.filter(|item| options.interval.contains(&item.key)).filter_map(|item| {
             let ReadResult { value, lifetime, .. } = item.record.find_key_state()?;
             Some((item.key, value?, lifetime))
         });
         Ok(states.collect())
     };
-    let indexes = Vec::from_iter(0..snapshot.get_part_count());
+    let indexes = Vec::from_iter(0..part_count);
     let has_deadline = |&index: &usize| -> Result<bool> {
         Ok(read_present_keys(index)?.iter().any(|(.., lifetime)| !lifetime.is_unlimited()))
     };
@@ -96,7 +129,7 @@ async fn export_snapshot(
         Ok((text, records.len() as u64))
     };
     output.write_all(&options.format.format_header(has_lifetimes)).map_err(Error::Output)?;
-    let (mut record_count, part_count) = (0, snapshot.get_part_count());
+    let mut record_count = 0;
     for indexes in indexes.chunks(MAX_DECODED_RANGE_COUNT) {
         for (text, count) in indexes.par_iter().map(format_part).collect::<Result<Vec<_>>>()? {
             output.write_all(&text).map_err(Error::Output)?;

@@ -10,15 +10,17 @@ mod export;
 pub mod format;
 mod import;
 mod load;
+mod receipts;
 mod temporary_copy;
 
 pub use backup::{
-    BackupGaps, BackupSummary, IdRemovalOptions, IdRemovalPlan, RestoreOptions, RestoreSummary,
-    SalvageReport, SalvagedInterval, check_backup, create_backup, read_fenced_keys, reopen_keys,
-    restore_backup, salvage_backup,
+    Backup, BackupGaps, BackupLocation, BackupOrigin, BackupSelection, BackupSummary,
+    CreatedBackup, IdRemovalOptions, IdRemovalPlan, RestoreOptions, RestoreSummary, S3Prefix,
+    SalvageReport, SalvagedInterval, SeriesOptions, check_backup, create_backup, extend_series,
+    read_fenced_keys, reopen_keys, restore_backup, salvage_backup,
 };
 pub use error::{Error, Result};
-pub use export::{ExportOptions, export_records};
+pub use export::{ExportOptions, export_backup, export_records};
 pub use import::{
     ImportOptions, ImportSource, ImportSummary, UncertainRecordAction, check_import, import_records,
 };
@@ -33,7 +35,8 @@ pub trait ProgressReporter: Sync {
     fn report_notice(&self, message: &str);
 }
 
-struct NoProgress;
+/// Discards all reports.
+pub struct NoProgress;
 
 impl ProgressReporter for NoProgress {
     fn report_progress(&self, _: &'static str, _: u64, _: u64) {}

@@ -5,6 +5,7 @@ use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use epochkv_kv::BackupItem;
 use tempfile::SpooledTempFile;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
@@ -71,7 +72,12 @@ impl ChunkSpool {
         Ok(ChunkLocation { offset, size: chunk.len(), checksum: xxh3_128(chunk) })
     }
 
-    pub fn read_chunk(&self, location: &ChunkLocation) -> io::Result<Vec<u8>> {
+    /// Returns the backup items that the chunk at `location` encodes.
+    pub fn read_items(&self, location: &ChunkLocation) -> io::Result<Vec<BackupItem>> {
+        BackupItem::decode_items(&self.read_chunk(location)?).map_err(io::Error::other)
+    }
+
+    fn read_chunk(&self, location: &ChunkLocation) -> io::Result<Vec<u8>> {
         let mut chunk = vec![0; location.size];
         self.file.read_exact_at(&mut chunk, location.offset)?;
         (xxh3_128(&chunk) == location.checksum).then_some(chunk).ok_or_else(create_damage_error)

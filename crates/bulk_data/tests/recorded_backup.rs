@@ -2,18 +2,10 @@
 
 use std::path::Path;
 
-use epochkv_bulk_data::{ProgressReporter, check_backup};
+use epochkv_bulk_data::{Backup, NoProgress, check_backup};
 
-struct SilentReporter;
-
-impl ProgressReporter for SilentReporter {
-    fn report_progress(&self, _: &'static str, _: u64, _: u64) {}
-
-    fn report_notice(&self, _: &str) {}
-}
-
-#[test]
-fn manifest_and_range_files_pass_their_checks() {
+#[tokio::test]
+async fn manifest_and_range_files_pass_their_checks() {
     let testdata = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testdata");
     for (path, request_count) in [
         ("format-1/backup", 16),
@@ -21,7 +13,9 @@ fn manifest_and_range_files_pass_their_checks() {
         ("format-3/backup", 17),
         ("format-4/backup", 16),
     ] {
-        let summary = check_backup(&testdata.join(path), &SilentReporter).unwrap();
+        let (location, selection) = (testdata.join(path).into(), Default::default());
+        let backup = Backup::open(&location, &selection, &NoProgress).await.unwrap();
+        let summary = check_backup(&backup, &NoProgress).unwrap();
         assert_eq!(
             (summary.range_count, summary.key_count, summary.request_count),
             (2, 2, request_count)

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, IdFingerprint, Lifetime, Operation, ReadResult, WriteResult};
+use crate::{Command, IdFingerprint, Lifetime, Operation, ReadResult, WriteResult, WriteStatus};
 
 /// One key record or request record of a [`Store`](crate::Store).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,4 +108,35 @@ impl BackupItem {
             operation: Operation::Restore(Box::new(self.record)),
         }
     }
+}
+
+/// Items with equal identities are states of one record. The variants are in the order of a range file.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum RecordIdentity<'a> {
+    Key(&'a Bytes),
+    Request(&'a Bytes, &'a Bytes),
+    Fingerprints(&'a Bytes, &'a [IdFingerprint]),
+}
+
+fn get_identity(BackupItem { key, record }: &BackupItem) -> RecordIdentity<'_> {
+    match record {
+        RestoredRecord::Request { request_id, .. } => RecordIdentity::Request(request_id, key),
+        RestoredRecord::Fingerprints(block) => RecordIdentity::Fingerprints(key, block),
+        _ => RecordIdentity::Key(key),
+    }
+}
+
+/// Sorts `items`, and keeps the last state of each record. As in a store, the answer *expired* replaces no result.
+pub fn merge_items(mut items: Vec<BackupItem>) -> Vec<BackupItem> {
+    items.sort_by(|first, second| get_identity(first).cmp(&get_identity(second)));
+    items.dedup_by(|later, earlier| {
+        let is_same_record = get_identity(later) == get_identity(earlier);
+        let is_expired = matches!(&later.record, RestoredRecord::Request { result, .. }
+            if result.status == WriteStatus::IdExpired);
+        if is_same_record && !is_expired {
+            std::mem::swap(later, earlier);
+        }
+        is_same_record
+    });
+    items
 }

@@ -63,10 +63,16 @@ impl ExpiredIdSet {
         union == *self
     }
 
+    /// Returns whether the set has every ID that expires at `expiry_s`.
+    #[inline]
+    pub fn contains_expiry(&self, expiry_s: u32) -> bool {
+        let index = self.expiries.partition_point(|&(_, end_s)| end_s <= expiry_s);
+        self.expiries.get(index).is_some_and(|&(start_s, _)| start_s <= expiry_s)
+    }
+
     #[inline]
     pub(crate) fn contains_id(&self, id: EncodedId) -> bool {
-        let index = self.expiries.partition_point(|&(_, end_s)| end_s <= id.expiry_s);
-        self.expiries.get(index).is_some_and(|&(start_s, _)| start_s <= id.expiry_s)
+        self.contains_expiry(id.expiry_s)
             || (id.expiry_s < self.expiry_before_s && id.get_created_s() < self.created_before_s)
     }
 

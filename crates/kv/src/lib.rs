@@ -26,7 +26,7 @@ mod transaction;
 mod validation;
 
 pub use apply::{ApplySink, CommandOutcome, CommandTime, DiscardingSink, KeyChange};
-pub use backup::{BackupItem, MalformedBackupItem, RestoredRecord};
+pub use backup::{BackupItem, MalformedBackupItem, RestoredRecord, merge_items};
 pub use batch::{Batch, BatchStep, MAX_BATCH_BYTES, MAX_BATCH_RESULT_BYTES, MAX_BATCH_STEP_COUNT};
 pub use codec::DecodeError;
 pub use command::*;

@@ -1,15 +1,22 @@
-//! Backups: a directory with one file per range, and a manifest that is written last.
+//! Backups: range files, and a manifest that is written last. An increment has only the changes since its base.
 
+mod chain;
+mod chain_merge;
 mod create;
+mod destination;
 mod id_removal;
 mod id_reopening;
-mod item_merge;
+mod location;
 mod manifest;
 mod output_directory;
+mod queue_effects;
 mod range_copies;
 mod range_file;
+mod reader;
 mod restore;
+mod s3;
 mod salvage;
+mod series;
 mod snapshot;
 mod target;
 mod verification;
@@ -18,11 +25,15 @@ use epochkv_api::{KeyInterval, KeySet};
 use serde::Serialize;
 
 pub(crate) use self::create::connect_all_nodes;
-pub use self::create::create_backup;
+pub use self::create::{CreatedBackup, create_backup};
 pub use self::id_removal::{IdRemovalOptions, IdRemovalPlan};
 pub use self::id_reopening::{read_fenced_keys, reopen_keys};
+pub use self::location::BackupLocation;
+pub use self::reader::{Backup, BackupOrigin, BackupSelection};
 pub use self::restore::{RestoreOptions, RestoreSummary, check_backup, restore_backup};
+pub use self::s3::S3Prefix;
 pub use self::salvage::{SalvageReport, SalvagedInterval, salvage_backup};
+pub use self::series::{SeriesOptions, extend_series};
 pub(crate) use self::snapshot::{Snapshot, SnapshotScope};
 pub(crate) use self::target::find_cluster_version;
 
@@ -51,11 +62,4 @@ pub struct BackupGaps {
     pub needs_cutoff: bool,
     /// The keys on which the restored cluster refuses writes with unknown permanent IDs, until [`reopen_keys`].
     pub fenced_keys: KeySet,
-}
-
-impl BackupGaps {
-    /// Reads the manifest of the backup in `directory`.
-    pub fn read_manifest(directory: &std::path::Path) -> crate::Result<Self> {
-        Ok(manifest::Manifest::load(directory)?.get_gaps())
-    }
 }

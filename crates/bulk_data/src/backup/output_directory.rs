@@ -5,7 +5,10 @@ use std::path::{Path, PathBuf};
 
 use crate::{Error, Result};
 
-const CLAIM_FILE_NAME: &str = "unfinished";
+pub(super) const CLAIM_FILE_NAME: &str = "unfinished";
+pub(super) const NOT_EMPTY_MESSAGE: &str = "the directory is not empty";
+pub(super) const CLAIMED_MESSAGE: &str =
+    "the directory is not empty: another backup is writing to it, or was interrupted";
 
 /// The exclusive use of an empty directory, until it is dropped. A file stands for it, because locks do not work on every
 /// shared volume.
@@ -25,16 +28,14 @@ impl DirectoryClaim {
         let claim = match fs_err::File::create_new(&path) {
             Ok(_) => Self { path },
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                return Err(create_error(
-                    "the directory is not empty: another backup is writing to it, or was interrupted",
-                ));
+                return Err(create_error(CLAIMED_MESSAGE));
             }
             Err(error) => return Err(error.into()),
         };
         // Only now, because another backup can start and finish between an earlier check and the claim.
         for entry in fs_err::read_dir(directory)? {
             if entry?.file_name() != CLAIM_FILE_NAME {
-                return Err(create_error("the directory is not empty"));
+                return Err(create_error(NOT_EMPTY_MESSAGE));
             }
         }
         Ok(claim)

@@ -1,19 +1,28 @@
-//! The file of one range: its items in postcard encoding, one after another.
+//! The file of one range, or of several in an increment: its items in postcard encoding, one after another.
 
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use epochkv_kv::{BackupItem, RestoredRecord};
+use bytes::Bytes;
+use epochkv_kv::BackupItem;
 use fs_err::File;
 use tempfile::{NamedTempFile, TempPath};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
+use super::location::BackupLocation;
 use super::manifest::{RangeEntry, format_checksum};
-use crate::{Error, Result};
+use crate::Result;
+
+pub(super) const FILE_EXTENSION: &str = ".range";
+pub(super) const MISSING_FILE_MESSAGE: &str = "no such file";
+
+pub(super) fn get_file_name(entry: &RangeEntry) -> String {
+    format!("{:06}{FILE_EXTENSION}", entry.file_number)
+}
 
 fn get_path(directory: &Path, entry: &RangeEntry) -> PathBuf {
-    directory.join(format!("{:06}.range", entry.file_number))
+    directory.join(get_file_name(entry))
 }
 
 /// Writes one file, which is removed unless it is finished.
@@ -33,24 +42,27 @@ impl RangeWriter {
         Ok(Self { file, temporary_path, hasher: Xxh3::new(), entry })
     }
 
-    /// Appends `items`. Of a tombstone only the version counts, unless it tells how a hold has ended.
+    /// Appends `items`, without plain tombstones.
     pub fn write_items(&mut self, items: impl Iterator<Item = BackupItem>) -> Result<()> {
-        let mut bytes = Vec::new();
-        for item in items {
-            if let Some(state) = item.record.find_key_state() {
-                self.entry.max_version = self.entry.max_version.max(state.version);
-                if state.value.is_none() && state.lifetime.is_unlimited() {
-                    continue;
-                }
-                self.entry.key_count += u64::from(state.value.is_some());
-            } else if matches!(item.record, RestoredRecord::Request { .. }) {
-                self.entry.request_count += 1;
-            }
-            item.encode_item(&mut bytes);
+        let bytes = self.entry.encode_items(items, false);
+        self.write_bytes(&bytes)
+    }
+
+    /// Appends the next range, of which `entry` has counted the encoded items `bytes`. Returns the size of the file.
+    pub fn append_range(&mut self, entry: &RangeEntry, bytes: &[u8]) -> Result<u64> {
+        self.entry.merge_header(entry);
+        if let Some((keys, added_keys)) = self.entry.keys.as_mut().zip(entry.keys.as_ref()) {
+            keys.end = added_keys.end.clone();
         }
-        self.hasher.update(&bytes);
-        self.entry.byte_count += bytes.len() as u64;
-        Ok(self.file.write_all(&bytes)?)
+        self.entry.key_count += entry.key_count;
+        self.entry.request_count += entry.request_count;
+        self.entry.byte_count += entry.byte_count;
+        self.write_bytes(bytes).map(|()| self.entry.byte_count)
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) -> Result<()> {
+        self.hasher.update(bytes);
+        Ok(self.file.write_all(bytes)?)
     }
 
     /// Syncs the file, gives it its name, and returns its manifest entry.
@@ -70,12 +82,34 @@ pub(super) fn remove_file(directory: &Path, entry: &RangeEntry) -> Result<()> {
 
 /// Reads the file of `entry`, and decodes it only if its checksum matches.
 pub(super) fn read_items(directory: &Path, entry: &RangeEntry) -> Result<Vec<BackupItem>> {
-    let path = get_path(directory, entry);
-    let create_error = |message: String| Error::InvalidBackup { path: path.clone(), message };
-    let bytes = fs::read(&path).map_err(|error| create_error(error.to_string()))?;
-    let checksum = format_checksum(xxh3_128(&bytes));
+    let location = BackupLocation::from(directory.to_owned());
+    let file = location.join_name(&get_file_name(entry));
+    let bytes = fs::read(get_path(directory, entry)).map_err(|error| file.create_error(error))?;
+    check_content(&file, entry, &bytes)?;
+    decode_file(&location, entry, &bytes)
+}
+
+/// Returns the file of `entry` in the backup at `location`, if its checksum matches.
+pub(super) async fn fetch_file(location: &BackupLocation, entry: &RangeEntry) -> Result<Bytes> {
+    let file = location.join_name(&get_file_name(entry));
+    let bytes = file.read_file().await?.ok_or_else(|| file.create_error(MISSING_FILE_MESSAGE))?;
+    check_content(&file, entry, &bytes).map(|()| bytes)
+}
+
+/// Decodes the result of [`fetch_file`].
+pub(super) fn decode_file(
+    location: &BackupLocation,
+    entry: &RangeEntry,
+    bytes: &[u8],
+) -> Result<Vec<BackupItem>> {
+    BackupItem::decode_items(bytes)
+        .map_err(|error| location.join_name(&get_file_name(entry)).create_error(error))
+}
+
+fn check_content(file: &BackupLocation, entry: &RangeEntry, bytes: &[u8]) -> Result<()> {
+    let checksum = format_checksum(xxh3_128(bytes));
     if checksum != entry.checksum {
-        return Err(create_error(format!("checksum {checksum}, expected {}", entry.checksum)));
+        return Err(file.create_error(format!("checksum {checksum}, expected {}", entry.checksum)));
     }
-    BackupItem::decode_items(&bytes).map_err(|error| create_error(error.to_string()))
+    Ok(())
 }

@@ -1,7 +1,5 @@
 //! Replays a backup into an empty cluster. Every key gets the first version above the new floor.
 
-use std::path::{Path, PathBuf};
-
 use epochkv_api::{ClusterVersion, format_count};
 use epochkv_client::{AdminClient, Command, ReadResult, WriteResult, WriteStatus};
 use epochkv_kv::{BackupItem, RestoredRecord, get_request_expiry_s, normalize_request_id};
@@ -9,8 +7,7 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use super::create::connect_all_nodes;
-use super::manifest::{Manifest, RangeEntry};
-use super::range_file::read_items;
+use super::reader::Backup;
 use super::target::{Target, check_cluster_version};
 use super::verification::{create_conflict_error, verify_restore};
 use super::{BackupGaps, BackupSummary};
@@ -56,54 +53,52 @@ pub struct RestoreSummary {
     pub version_floor: u64,
 }
 
-/// Checks the manifest and every file of the backup in `directory`, without a cluster.
-pub fn check_backup(directory: &Path, progress: &dyn ProgressReporter) -> Result<BackupSummary> {
-    let manifest = Manifest::load(directory)?;
-    visit_items(directory, &manifest, progress, |_| Ok(()))?;
-    Ok(manifest.get_summary())
+/// Checks every file of `backup`, without a cluster.
+pub fn check_backup(backup: &Backup, progress: &dyn ProgressReporter) -> Result<BackupSummary> {
+    visit_items(backup, progress, |_| Ok(()))?;
+    Ok(backup.get_summary())
 }
 
 pub(super) fn visit_items(
-    directory: &Path,
-    manifest: &Manifest,
+    backup: &Backup,
     progress: &dyn ProgressReporter,
     mut visit: impl FnMut(&BackupItem) -> Result<()>,
 ) -> Result<()> {
-    let mut checked_count = 0;
-    for entries in manifest.ranges.chunks(MAX_DECODED_RANGE_COUNT) {
-        let files: Vec<_> = entries.par_iter().map(|entry| read_items(directory, entry)).collect();
+    let (mut checked_count, file_count) = (0, backup.get_file_count());
+    for indexes in Vec::from_iter(0..file_count).chunks(MAX_DECODED_RANGE_COUNT) {
+        let files: Vec<_> = indexes.par_iter().map(|&index| backup.read_items(index)).collect();
         for items in files {
             let items = items?;
             items.iter().try_for_each(&mut visit)?;
             rayon::spawn(|| drop(items));
             checked_count += 1;
-            progress.report_progress("checking files", checked_count, manifest.ranges.len() as u64);
+            progress.report_progress("checking files", checked_count, file_count as u64);
         }
     }
     Ok(())
 }
 
-/// Writes the keys and request records of the backup in `directory` to an empty cluster.
+/// Writes the keys and request records of `backup` to an empty cluster.
 pub async fn restore_backup(
     admin: &AdminClient,
-    directory: &Path,
+    backup: &Backup,
     options: RestoreOptions,
     progress: &dyn ProgressReporter,
 ) -> Result<RestoreSummary> {
-    let manifest = Manifest::load(directory)?;
+    let manifest = &backup.manifest;
     options.check_gaps(&manifest.get_gaps())?;
     // A damaged backup is reported before a wrong target.
     let connection = async { connect_all_nodes(admin, admin.get_cluster_id().await?).await }.await;
     let admin = &connection.as_ref().unwrap_or(admin).clone();
     let target = match connection {
-        Ok(_) => Target::open(admin, &manifest, options.expire_ids_before_ms, progress).await,
+        Ok(_) => Target::open(admin, manifest, options.expire_ids_before_ms, progress).await,
         Err(error) => Err(error),
     };
     let horizon_ms = target.as_ref().map_or(0, |target| target.horizon_ms);
     let (mut sample, mut total_count) = (KeySample::default(), 0);
     let (mut fingerprint_item_count, mut has_uppercase_uuids) = (0, false);
     let (mut has_lifetimes, mut has_part_results) = (false, false);
-    visit_items(directory, &manifest, progress, |item| {
+    visit_items(backup, progress, |item| {
         if !is_expired(item, horizon_ms) {
             total_count += 1;
             sample.add_backup_item(item);
@@ -123,7 +118,7 @@ pub async fn restore_backup(
     if has_lifetimes || has_part_results {
         check_cluster_version(&admin.survey_cluster().await?, ClusterVersion::V5)?;
     }
-    let version_floor = target.prepare_ranges(&manifest).await?;
+    let version_floor = target.prepare_ranges(manifest).await?;
     split_ranges(admin, sample, progress).await;
     let mut observer = RestoreObserver {
         total_count,
@@ -133,7 +128,7 @@ pub async fn restore_backup(
         progress,
     };
     let select_commands = |selects_fingerprints| {
-        read_commands(directory.to_owned(), manifest.ranges.clone(), version_floor, move |item| {
+        read_commands(backup.clone(), version_floor, move |item| {
             is_fingerprint_item(item) == selects_fingerprints && !is_expired(item, horizon_ms)
         })
     };
@@ -145,7 +140,7 @@ pub async fn restore_backup(
         observer.earlier_count = fingerprint_item_count;
     }
     let result = async {
-        target.check_concurrent_requests(directory, &manifest, has_fingerprints).await?;
+        target.check_concurrent_requests(backup, has_fingerprints).await?;
         write_commands(&clients, select_commands(false), None, &mut observer).await
     };
     result.await.map_err(|error| match error {
@@ -154,8 +149,7 @@ pub async fn restore_backup(
         _ => error,
     })?;
     if observer.has_conflict {
-        let result =
-            verify_restore(admin, &target, (directory, &manifest), version_floor, progress);
+        let result = verify_restore(admin, &target, backup, version_floor, progress);
         result.await.map_err(|error| Error::Incomplete(Box::new(error)))?;
     }
     if has_lifetimes {
@@ -165,15 +159,14 @@ pub async fn restore_backup(
     Ok(RestoreSummary { backup: manifest.get_summary(), version_floor })
 }
 
-/// Iterates over the commands of the items of `ranges` for which `is_selected` holds.
+/// Iterates over the commands of the items of `backup` for which `is_selected` holds.
 fn read_commands(
-    directory: PathBuf,
-    ranges: Vec<RangeEntry>,
+    backup: Backup,
     version_floor: u64,
     is_selected: impl Fn(&BackupItem) -> bool + Copy,
 ) -> impl Iterator<Item = Result<Command>> {
-    ranges.into_iter().flat_map(move |entry| {
-        let (items, error) = match read_items(&directory, &entry) {
+    (0..backup.get_file_count()).flat_map(move |index| {
+        let (items, error) = match backup.read_items(index) {
             Ok(items) => (items, None),
             Err(error) => (Vec::new(), Some(Err(error))),
         };

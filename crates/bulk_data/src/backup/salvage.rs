@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use epochkv_api::{KeyInterval, KeySet};
 use epochkv_client::get_unix_ms;
-use epochkv_kv::{BackupItem, RemovedIdSet, SalvagedQueues};
+use epochkv_kv::{BackupItem, RemovedIdSet, SalvagedQueues, merge_items};
 use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRange, run_salvage};
 use epochkv_storage::OsFileSystem;
 
 use super::BackupSummary;
-use super::item_merge::{distribute_effects, merge_items};
 use super::manifest::{Manifest, RangeEntry};
 use super::output_directory::DirectoryClaim;
+use super::queue_effects::distribute_effects;
 use super::range_file::{RangeWriter, read_items, remove_file};
 use crate::{Error, ProgressReporter, Result};
 
@@ -199,7 +199,14 @@ fn create_manifest(
     let finished_at_ms = get_unix_ms();
     let started_at_ms = oldest_s.map_or(finished_at_ms, |horizon_s| u64::from(horizon_s) * 1000);
     let incomplete_keys = incomplete_keys.iter_intervals().collect();
-    Manifest { cluster_id, started_at_ms, finished_at_ms, ranges, incomplete_keys }
+    Manifest {
+        cluster_id,
+        started_at_ms,
+        finished_at_ms,
+        ranges,
+        incomplete_keys,
+        ..Manifest::default()
+    }
 }
 
 /// Records in `entry` that any request record of `keys` may be lost, so that a restore fences them.

@@ -1,6 +1,6 @@
 //! Reads a snapshot of a live cluster, in the rounds of [`SnapshotResolver`].
 //!
-//! The first round copies everything, a few ranges at a time, and suffices unless transactions are running. Each later one
+//! The first round copies everything, or the changes since a base, a few ranges at a time, and suffices unless transactions are running. Each later one
 //! pauses draining, and copies only the changes since the round before, from all ranges at once. A round that fails still
 //! shortens the next one. So no node keeps any state for a snapshot, and the pause does not grow with the data.
 
@@ -8,16 +8,18 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use epochkv_api::KeyInterval;
 use epochkv_client::{AdminClient, BackupStream, CopyQuery, NodeClient};
 use epochkv_kv::{
     BackupItem, QueueCopy, QueueSummary, RecordSelection, SnapshotQuery, SnapshotResolver,
+    merge_items,
 };
 use futures::future::join_all;
 use tokio::sync::Notify;
 
-use super::item_merge::{distribute_effects, merge_items};
-use super::manifest::RangeEntry;
+use super::manifest::{ChainPosition, RangeEntry};
+use super::queue_effects::distribute_effects;
 use super::range_copies::{CopyPace, RangeReader};
 use super::range_file::{RangeWriter, read_items};
 use crate::temporary_copy::{ChunkLocation, ChunkSpool};
@@ -35,6 +37,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) enum SnapshotScope<'a> {
     /// All records. The first round writes its copies as range files to this directory.
     Backup(&'a Path),
+    /// The records that have changed since this position. The directory gets a temporary file.
+    Changes(&'a Path, &'a ChainPosition),
     /// The key records of this interval.
     Keys(&'a KeyInterval),
 }
@@ -42,9 +46,9 @@ pub(crate) enum SnapshotScope<'a> {
 /// The copies of one key interval.
 #[derive(Default)]
 pub(super) struct SnapshotPart {
-    keys: KeyInterval,
+    pub keys: KeyInterval,
     /// The header of the latest copy, without counts.
-    header: RangeEntry,
+    pub header: RangeEntry,
     /// The file of the first round, with its interval, which includes `keys`.
     base: Option<(RangeEntry, KeyInterval)>,
     /// The later items, in their order. They may also hold other keys.
@@ -52,9 +56,16 @@ pub(super) struct SnapshotPart {
     /// The records that the queues write.
     effects: Vec<BackupItem>,
     next_since_s: Option<u32>,
+    /// Whether the part has only the changes since the position of [`SnapshotScope::Changes`].
+    pub is_delta: bool,
 }
 
 impl SnapshotPart {
+    /// Returns the entry of [`ChainPosition::cursors`].
+    pub fn get_cursor(&self) -> (Bytes, u32) {
+        (self.keys.start.clone(), self.next_since_s.expect("a finished part has a copy"))
+    }
+
     /// Returns the file of the first round with the latest header, if it has exactly the records of this part.
     pub fn find_unchanged_file(&self) -> Option<RangeEntry> {
         let (base, keys) = self.base.as_ref()?;
@@ -91,16 +102,28 @@ impl<'a> Snapshot<'a> {
         progress: &dyn ProgressReporter,
     ) -> Result<Self> {
         let (keys, spool) = match scope {
-            SnapshotScope::Backup(directory) => {
+            SnapshotScope::Backup(directory) | SnapshotScope::Changes(directory, _) => {
                 (KeyInterval::default(), tempfile::tempfile_in(directory)?)
             }
             SnapshotScope::Keys(keys) => (keys.clone(), tempfile::tempfile()?),
+        };
+        let create_part = |(keys, since_s)| SnapshotPart {
+            keys,
+            next_since_s: Some(since_s),
+            is_delta: true,
+            ..Default::default()
+        };
+        let parts = match scope {
+            SnapshotScope::Changes(_, position) => {
+                position.iter_cursors().map(create_part).collect()
+            }
+            _ => vec![SnapshotPart { keys: keys.clone(), ..Default::default() }],
         };
         let mut snapshot = Self {
             scope,
             spool: ChunkSpool::new(spool),
             next_file_number: AtomicU64::new(1),
-            parts: vec![SnapshotPart { keys: keys.clone(), ..Default::default() }],
+            parts,
             base_files: Vec::new(),
         };
         let (mut reader, mut resolver) =
@@ -207,9 +230,11 @@ impl<'a> Snapshot<'a> {
                 removed_ids: stream.removed_ids.clone(),
                 reopened_keys: stream.reopened_keys.compute_intersection(&keys.into()),
                 expired_ids: stream.expired_ids.clone(),
+                keys: Some(keys.clone()),
                 ..RangeEntry::default()
             },
             next_since_s: Some(copy.next_since_s),
+            is_delta: earlier.is_delta && stream.is_delta,
             ..Default::default()
         };
         // After a purge of tombstones the node sends everything, which replaces the earlier copies.
@@ -259,8 +284,7 @@ impl<'a> Snapshot<'a> {
             _ => Vec::new(),
         };
         for location in &part.chunks {
-            let chunk = BackupItem::decode_items(&self.spool.read_chunk(location)?);
-            items.extend(chunk.map_err(std::io::Error::other)?);
+            items.extend(self.spool.read_items(location)?);
         }
         items.retain(|item| part.keys.contains(&item.key));
         items.extend(part.effects.iter().cloned());

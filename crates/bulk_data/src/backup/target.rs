@@ -5,7 +5,6 @@
 //! and an expiry floor past the latter.
 
 use std::collections::{HashMap, HashSet};
-use std::path::Path;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -24,8 +23,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::id_reopening::reopen_keys;
 use super::manifest::Manifest;
 use super::range_copies::read_range_copies;
+use super::reader::Backup;
 use super::restore::visit_items;
 use crate::load::connect_bulk_client;
+use crate::receipts::is_backup_receipt;
 use crate::{Error, NoProgress, ProgressReporter, Result};
 
 /// More than the changes per millisecond that one key can have.
@@ -149,12 +150,11 @@ impl<'a> Target<'a> {
         conflict.map_or(Ok(()), |(key, request_id, _)| Err(create_used_id_error(key, request_id)))
     }
 
-    /// Checks that no client has used an ID of the backup in `directory` before the adopted sets and the fingerprints were
+    /// Checks that no client has used an ID of `backup` before the adopted sets and the fingerprints were
     /// in effect. The cluster must have no restored key or request record yet.
     pub async fn check_concurrent_requests(
         &self,
-        directory: &Path,
-        manifest: &Manifest,
+        backup: &Backup,
         has_fingerprints: bool,
     ) -> Result<()> {
         if !has_fingerprints && self.removed_ids.is_none() && self.expired_ids.is_none() {
@@ -163,9 +163,7 @@ impl<'a> Target<'a> {
         let contents = read_contents(self.admin, self.progress).await?;
         self.check_adopted_ids(&contents)?;
         if has_fingerprints && contents.permanent_ids != self.contents.permanent_ids {
-            visit_items(directory, manifest, self.progress, |item| {
-                contents.check_fingerprints(item)
-            })?;
+            visit_items(backup, self.progress, |item| contents.check_fingerprints(item))?;
         }
         Ok(())
     }
@@ -297,7 +295,9 @@ async fn read_contents(
             ..Default::default()
         };
         while let Some(items) = stream.receive_items().await? {
-            for BackupItem { key, record } in items {
+            for BackupItem { key, record } in
+                items.into_iter().filter(|item| !is_backup_receipt(item))
+            {
                 match (record.find_key_state(), record) {
                     (Some(ReadResult { value: Some(_), .. }), _) => {
                         let key = String::from_utf8_lossy(&key);
@@ -400,7 +400,7 @@ fn check_cutoff(cutoff_ms: u64, now_ms: u64) -> Result<()> {
     Ok(())
 }
 
-fn format_time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
+pub(super) fn format_time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
     let unix_s = convert_to_floor_s(unix_ms).into();
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix_s))
 }

@@ -1,16 +1,16 @@
 //! Compares the target of a restore with the backup.
 
 use std::collections::HashSet;
-use std::path::Path;
 
 use epochkv_client::AdminClient;
 use epochkv_kv::{BackupItem, RestoredRecord};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::manifest::Manifest;
 use super::range_copies::read_range_copies;
+use super::reader::Backup;
 use super::restore::{renumber_item, visit_items};
 use super::target::{Target, check_queues_are_empty};
+use crate::receipts::is_backup_receipt;
 use crate::{Error, ProgressReporter, Result};
 
 fn compute_hash(item: &BackupItem) -> u64 {
@@ -23,17 +23,17 @@ pub(super) fn create_conflict_error(cause: String) -> Error {
     Error::Precondition(format!("{cause}: another client wrote during the restore"))
 }
 
-/// Checks that the cluster has every key of the backup in `directory` as it was restored above `version_floor`, and no
+/// Checks that the cluster has every key of `backup` as it was restored above `version_floor`, and no
 /// key or request record of another client.
 pub(super) async fn verify_restore(
     admin: &AdminClient,
     target: &Target<'_>,
-    (directory, manifest): (&Path, &Manifest),
+    backup: &Backup,
     version_floor: u64,
     progress: &dyn ProgressReporter,
 ) -> Result<()> {
     let mut expected = HashSet::new();
-    visit_items(directory, manifest, progress, |item| {
+    visit_items(backup, progress, |item| {
         expected.insert(compute_hash(&renumber_item(item.clone(), version_floor)));
         Ok(())
     })?;
@@ -48,7 +48,7 @@ pub(super) async fn verify_restore(
                     // Their blocks depend on the order of the restore, and no client writes them.
                     RestoredRecord::Fingerprints(_) => continue,
                     _ if has_value == Some(true) => key_count += 1,
-                    _ if target.has_request_record(item) => continue,
+                    _ if target.has_request_record(item) || is_backup_receipt(item) => continue,
                     _ => {}
                 }
                 if !expected.contains(&compute_hash(item)) {
@@ -62,7 +62,7 @@ pub(super) async fn verify_restore(
         Ok(key_count)
     });
     let (actual, expected) =
-        (key_counts.await?.iter().sum::<u64>(), manifest.get_summary().key_count);
+        (key_counts.await?.iter().sum::<u64>(), backup.get_summary().key_count);
     if actual != expected {
         return Err(create_conflict_error(format!("key_count is {actual}, expected {expected}")));
     }

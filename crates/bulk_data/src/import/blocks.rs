@@ -15,11 +15,11 @@ use epochkv_client::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::checkpoint::{Checkpoint, ImportPosition, StartedBlock};
-use super::receipts::Receipts;
 use super::restarts::RestartDetector;
 use super::{ImportOptions, ImportSummary};
 use crate::format::Record;
 use crate::load::{LoadObserver, write_commands};
+use crate::receipts::Receipts;
 use crate::{Error, ProgressReporter, Result};
 
 /// Each record's result takes memory on its replicas for this long.

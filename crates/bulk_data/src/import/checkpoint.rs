@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::ImportOptions;
 use super::input_path::{hash_directory_entry, identify_input_path};
 use super::lock::ImportLock;
-use super::receipts::{RECEIPT_LIFETIME_DAYS, ReceiptStatus, Receipts};
+use crate::receipts::{RECEIPT_LIFETIME_DAYS, ReceiptStatus, Receipts};
 use crate::{Error, Result};
 
 /// The extension of an empty file beside a checkpoint, which says that another import may have replaced its finished records.

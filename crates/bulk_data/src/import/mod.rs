@@ -5,7 +5,6 @@ mod checkpoint;
 mod input_path;
 mod lock;
 mod near_counters;
-mod receipts;
 mod restarts;
 mod source;
 

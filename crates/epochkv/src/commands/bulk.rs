@@ -1,19 +1,14 @@
 //! `import`, `export`, `backup` and `restore`.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result};
-use epochkv_bulk_data::{self as bulk_data, BackupSummary, Error};
+use epochkv_bulk_data::{BackupSummary, Error};
 use indicatif::BinaryBytes;
-use serde_json::to_value;
 
 use super::export::{ExportArguments, run_export};
 use super::import::{ImportArguments, run_import};
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
-use crate::output::{format_count, note_output_error, print_outcome};
-use crate::path_arguments::create_directory_parser;
-use crate::progress::Progress;
+use crate::output::format_count;
 
 /// The threads for the clients and their connections. One thread limits an import to about 500,000 records/s.
 const THREAD_COUNT: usize = 4;
@@ -25,12 +20,8 @@ pub enum BulkCommand {
     Import(ImportArguments),
     /// Write keys and values as CSV or JSON Lines, in key order
     Export(ExportArguments),
-    /// Copy every key and request record of a live cluster to a directory
-    Backup {
-        /// An empty or new directory
-        #[arg(value_name = "DIR", value_parser = create_directory_parser())]
-        directory: PathBuf,
-    },
+    /// Copy every key and request record of a live cluster, or only the changes, to a directory or S3
+    Backup(super::backup::BackupArguments),
     /// Load a backup into a new, empty cluster of any size
     Restore(super::restore::RestoreArguments),
     /// Write a backup from the data directories of stopped nodes, also damaged ones; needs no cluster
@@ -61,13 +52,7 @@ async fn execute_command(
         BulkCommand::Salvage(arguments) => {
             return super::salvage::run_salvage(arguments, connection.json);
         }
-        BulkCommand::Backup { directory } => {
-            let admin = connection.connect_admin().await?;
-            let outcome = bulk_data::create_backup(&admin, &directory, &Progress::start()).await;
-            let summary = outcome.map_err(convert_error)?;
-            let text = format!("backed up {}", describe_backup(&summary));
-            note_output_error(print_outcome(connection.json, to_value(summary)?, text));
-        }
+        BulkCommand::Backup(arguments) => super::backup::run_backup(arguments, connection).await?,
         BulkCommand::Restore(arguments) => {
             super::restore::run_restore(arguments, connection).await?
         }
@@ -88,7 +73,9 @@ pub(super) fn describe_backup(summary: &BackupSummary) -> String {
 pub(super) fn convert_error(error: Error) -> anyhow::Error {
     match error {
         Error::Format(_) | Error::InvalidBackup { .. } => ExitStatus::Usage.into_error(error),
-        Error::Precondition(_) => ExitStatus::Refused.into_error(error),
+        Error::Precondition(_) | Error::UnusableBase { .. } => {
+            ExitStatus::Refused.into_error(error)
+        }
         Error::Incomplete(_) => ExitStatus::Unknown.into_error(error),
         Error::Client(error) => error.into(),
         Error::Output(error) => anyhow::Error::from(error).context("cannot write the export"),

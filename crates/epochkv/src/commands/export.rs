@@ -7,15 +7,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use epochkv_bulk_data as bulk_data;
 use epochkv_bulk_data::format::Format;
+use epochkv_bulk_data::{Backup, BackupLocation, BackupSelection, ProgressReporter};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
 use super::bulk::convert_error;
+use super::restore::{describe_origin, parse_unix_ms};
 use crate::byte_arguments::IntervalArguments;
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 use crate::output::{escape_control_characters, format_count, note_output_error, print_outcome};
 use crate::output_file::{copy_access_rights, is_redirected_stdout, resolve_links};
+use crate::path_arguments::create_location_parser;
 use crate::progress::Progress;
 
 /// The arguments of `export`.
@@ -30,16 +33,44 @@ pub struct ExportArguments {
     /// Scan instead of taking a snapshot: needs only one reachable node, but can split transactions, and shows no deadlines
     #[arg(long)]
     no_snapshot: bool,
+    /// Read this backup with its bases, or the latest one of this series, instead of a cluster
+    #[arg(long, value_name = "SOURCE", value_parser = create_location_parser())]
+    #[arg(conflicts_with = "no_snapshot")]
+    from_backup: Option<BackupLocation>,
+    /// With --from-backup: use the latest backup that had finished at this UTC time, such as 2027-01-31T12:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = parse_unix_ms, requires = "from_backup")]
+    before: Option<u64>,
     #[command(flatten)]
     interval: IntervalArguments,
+}
+
+enum RecordSource {
+    Cluster(epochkv_client::AdminClient),
+    Backup(Backup),
+}
+
+async fn open_backup(location: &BackupLocation, selection: BackupSelection) -> Result<Backup> {
+    let progress = Progress::start();
+    let backup = Backup::open(location, &selection, &progress).await.map_err(convert_error)?;
+    if backup.get_origin().location != location.to_string() {
+        progress.report_notice(&describe_origin(&backup));
+    }
+    Ok(backup)
 }
 
 pub(super) async fn run_export(
     arguments: ExportArguments,
     connection: &ConnectionOptions,
 ) -> Result<()> {
-    let (interval, admin) =
-        (arguments.interval.decode_interval()?, connection.connect_admin().await?);
+    let interval = arguments.interval.decode_interval()?;
+    let source = match &arguments.from_backup {
+        Some(location) => {
+            let (before_ms, keys) = (arguments.before, interval.clone());
+            let selection = BackupSelection { before_ms, keys, omits_requests: true };
+            RecordSource::Backup(open_backup(location, selection).await?)
+        }
+        None => RecordSource::Cluster(connection.connect_admin().await?),
+    };
     let path = arguments.output.filter(|path| path != "-");
     let default_format = if connection.json { Format::JsonLines } else { Format::Csv };
     let format = arguments.format.or(path.as_deref().and_then(Format::from_extension));
@@ -50,8 +81,15 @@ pub(super) async fn run_export(
     };
     let export_records = async |mut output: &mut dyn Write| {
         let progress = Progress::start();
-        let export = bulk_data::export_records(&admin, &options, &mut output, &progress);
-        export.await.map_err(convert_error)
+        let outcome = match &source {
+            RecordSource::Cluster(admin) => {
+                bulk_data::export_records(admin, &options, &mut output, &progress).await
+            }
+            RecordSource::Backup(backup) => {
+                bulk_data::export_backup(backup, &options, &mut output, &progress)
+            }
+        };
+        outcome.map_err(convert_error)
     };
     let Some(path) = path.filter(|path| !is_redirected_stdout(path)) else {
         return match io::stdout().is_terminal() {

@@ -1,5 +1,6 @@
 //! One module per subcommand.
 
+mod backup;
 mod bench;
 mod bulk;
 mod certs;

@@ -9,6 +9,7 @@ use epochkv_kv::{Operation, RestoredRecord};
 
 use super::runner::{Runner, create_counter_csv};
 use crate::common::{TIMEOUT, wait_until};
+use crate::open_backup;
 
 fn get_address(runner: &Runner, node: usize) -> String {
     runner.cluster.load_cluster_file().unwrap().nodes[node - 1].grpc.clone()
@@ -129,9 +130,14 @@ async fn restore_fails_after_one_client_write_to_a_key_that_it_has_not_loaded() 
             }
         });
         let admin = target.cluster.create_admin_client().unwrap();
-        let error = restore_backup(&admin, &source.get_path("backup"), Default::default(), &hook)
-            .await
-            .unwrap_err();
+        let error = restore_backup(
+            &admin,
+            &open_backup(&source.get_path("backup")).await,
+            Default::default(),
+            &hook,
+        )
+        .await
+        .unwrap_err();
         assert!(error.to_string().contains("key \"counter\""), "{error}");
     }
 }
@@ -181,7 +187,8 @@ async fn backup_finishes_after_its_only_endpoint_has_died() {
     let options = ClientOptions::new([get_address(&runner, 3)]);
     let admin = AdminClient::new(ClientOptions { timeout: TIMEOUT, ..options }).unwrap();
     let hook = ProgressHook(|| kill.call_once(|| drop(runner.run_line("fault kill 3", 0))));
-    let summary = create_backup(&admin, &runner.get_path("backup"), &hook).await.unwrap();
+    let location = runner.get_path("backup").into();
+    let summary = create_backup(&admin, &location, None, &hook).await.unwrap().summary;
     assert_eq!(summary.key_count, 1);
 }
 
@@ -194,6 +201,13 @@ async fn restore_continues_through_other_nodes_after_its_only_endpoint_stops() {
     let (target, kill) = (Runner::start(3).await, Once::new());
     let hook = ProgressHook(|| kill.call_once(|| drop(target.run_line("fault kill 1", 0))));
     let admin = AdminClient::new(ClientOptions::new([get_address(&target, 1)])).unwrap();
-    restore_backup(&admin, &source.get_path("backup"), Default::default(), &hook).await.unwrap();
+    restore_backup(
+        &admin,
+        &open_backup(&source.get_path("backup")).await,
+        Default::default(),
+        &hook,
+    )
+    .await
+    .unwrap();
     assert_eq!(target.run_line("get key", 0).get_text(), "value");
 }

@@ -45,7 +45,7 @@ async fn roll_back_import(runner: &Runner, mode: &str) {
 }
 
 /// Runs `action`, and returns the cluster to its state before that.
-async fn roll_back_after<T>(runner: &Runner, action: impl Future<Output = T>) -> T {
+pub async fn roll_back_after<T>(runner: &Runner, action: impl Future<Output = T>) -> T {
     let data_directory = runner.cluster.load_cluster_file().unwrap().nodes.remove(0).data_dir;
     let copy_directory = runner.get_path("copy");
     runner.run_line("fault stop 1", 0);

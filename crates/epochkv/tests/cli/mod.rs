@@ -1,7 +1,9 @@
 //! The client commands, run as processes against clusters of real processes.
 
 mod backup;
+mod backup_chains;
 mod backup_faults;
+mod backup_s3;
 mod cluster;
 mod cluster_identity;
 mod data;

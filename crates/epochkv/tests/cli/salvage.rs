@@ -86,7 +86,7 @@ async fn salvage_of_a_majority_with_an_older_copy_is_incomplete() {
 #[tokio::test]
 async fn url_or_standard_stream_is_refused_as_a_directory() {
     let runner = Runner::start(1).await;
-    for path in ["-", "s3://bucket/monday"] {
+    for path in ["-", "gs://bucket/monday"] {
         for command in [
             "backup",
             "restore",
@@ -98,7 +98,12 @@ async fn url_or_standard_stream_is_refused_as_a_directory() {
             runner.run_line(format!("{command} {path}"), 2).assert_error_contains("not supported");
         }
     }
-    assert!(["-", "s3:", "output"].iter().all(|name| !runner.get_path(name).exists()));
+    for command in ["salvage -o output", "salvage data -o", "certs --output-dir", "dev --data-dir"]
+    {
+        let output = runner.run_line(format!("{command} s3://bucket/monday"), 2);
+        output.assert_error_contains("not supported");
+    }
+    assert!(["-", "gs:", "s3:", "output"].iter().all(|name| !runner.get_path(name).exists()));
     runner.run_line("backup ./-", 0);
     runner.run_line("backup monday-12:00", 0);
 }

@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 
 use super::runner::Runner;
 use crate::common::{connect_client, wait_until};
+use crate::open_backup;
 
 const ACCOUNT_COUNT: u64 = 16;
 const WORKER_COUNT: u64 = 32;
@@ -90,10 +91,10 @@ fn check_balances(records: &BTreeMap<String, String>, acknowledged: &[u64]) {
     assert_eq!(acknowledged.iter().find(is_missing), None);
 }
 
-/// Restores the backup of `source`, and checks it before and after retries of the last `acknowledged` transfers.
-async fn check_restored_transfers(source: &Runner, acknowledged: &[u64]) {
+/// Restores the backup `name` of `source`, and checks it before and after retries of the last `acknowledged` transfers.
+async fn check_restored_transfers(source: &Runner, name: &str, acknowledged: &[u64]) {
     let target = Runner::start(1).await;
-    target.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+    target.run_line(format!("restore {}", source.get_path(name).display()), 0);
     let records = read_export(&target, "");
     check_balances(&records, acknowledged);
     let client = connect_client(&target.cluster, None).await;
@@ -136,7 +137,28 @@ async fn backup_under_transfers_survives_a_node_failure_and_has_whole_transactio
     let output = backup.join().unwrap();
     assert!(output.status.success(), "{output:?}");
     drop(load);
-    check_restored_transfers(&runner, &acknowledged).await;
+    check_restored_transfers(&runner, "backup", &acknowledged).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_link_of_a_chain_under_transfers_has_whole_transactions() {
+    let runner = super::backup_chains::start_source(6, &[]).await;
+    let load = TransferLoad::start(&runner).await;
+    let mut acknowledged = Vec::new();
+    for line in
+        ["get account/00", "range split account/02 transfer/5", "cluster drain 2", "get account/00"]
+    {
+        acknowledged = load.wait_for_transfers().await;
+        let mut command = runner.create_command(line);
+        let change = std::thread::spawn(move || command.output().unwrap());
+        runner.run_line("backup series --series --timeout 1m", 0);
+        check_balances(&read_export(&runner, "--from-backup series"), &acknowledged);
+        let output = change.join().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    drop(load);
+    assert_eq!(runner.run_json("restore --dry-run series", 0)["source"]["link_count"], 4);
+    check_restored_transfers(&runner, "series", &acknowledged).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -150,7 +172,7 @@ async fn salvage_has_the_acknowledged_transactions_that_were_still_queued() {
     let [first, second, third] = paths.each_ref().map(|path| path.display());
     let report = runner.run_json(format!("salvage {first} {second} {third} -o backup"), 0);
     assert_eq!(report["dependent_keys"], serde_json::json!([]));
-    check_restored_transfers(&runner, &acknowledged).await;
+    check_restored_transfers(&runner, "backup", &acknowledged).await;
 }
 
 #[tokio::test]
@@ -217,7 +239,14 @@ async fn holds_and_deadlines_are_restored_and_expire_only_after_the_restore() {
         assert_eq!(status["findings"][0]["kind"], "unfinished-restore", "{status}");
     });
     let admin = target.cluster.create_admin_client().unwrap();
-    restore_backup(&admin, &source.get_path("backup"), Default::default(), &hook).await.unwrap();
+    restore_backup(
+        &admin,
+        &open_backup(&source.get_path("backup")).await,
+        Default::default(),
+        &hook,
+    )
+    .await
+    .unwrap();
     assert!(hook.0.is_completed());
     target.run_line("cluster status --wait 1m", 0);
     wait_until("the overdue keys have expired", async || {

@@ -50,7 +50,10 @@ async fn assert_cancellation_fails_restore(backup: &Path, request_id: &str) {
     let target = TestCluster::start(1, &[]).await;
     let resolve = ConcurrentResolve { target: &target, request_id, once: Once::new() };
     let admin = target.local.create_admin_client().unwrap();
-    let error = restore_backup(&admin, backup, Default::default(), &resolve).await.unwrap_err();
+    let error =
+        restore_backup(&admin, &crate::open_backup(backup).await, Default::default(), &resolve)
+            .await
+            .unwrap_err();
     assert!(error.to_string().contains("key \"seats\""), "{error}");
 }
 

@@ -180,3 +180,20 @@ async fn backup_during_a_forward_jump_can_be_restored() {
     .await;
     assert_eq!(restore_backup(&path).await.run_successfully(&booking), result);
 }
+
+#[tokio::test]
+async fn write_with_a_slow_clock_just_after_a_backup_is_in_the_next_increment() {
+    let source = TestCluster::start(3, &[]).await;
+    let series = source.local.get_layout().get_directory().join("series");
+    let line = format!("backup {} --series", series.display());
+    source.run_successfully("put before 1");
+    source.run_successfully(&line);
+    // One node after another is an hour behind, until all are.
+    for count in 1..=3 {
+        source.set_node_offsets(&source.nodes[..count], -3_600);
+        source.run_successfully(&format!("add counter 1 --request-id slow-{count}"));
+        assert!(source.run_successfully(&line)["base"].is_string());
+        let export = format!("export --from-backup {} --prefix counter", series.display());
+        assert_eq!(source.run_successfully(&export)["value"], count.to_string());
+    }
+}

@@ -1,0 +1,209 @@
+//! A series: the backups that a timer takes. It has one directory per chain, which has one directory per backup.
+//!
+//! Each name is a sequence number and a time, such as `000012-20270131T120000Z`. Only the numbers give the order, so a
+//! step of the clocks cannot hide a backup.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use epochkv_client::AdminClient;
+
+use super::chain::Link;
+use super::create::{BackupSource, CreatedBackup};
+use super::location::BackupLocation;
+use super::manifest::{MANIFEST_FILE_NAME, Manifest};
+use super::range_file::FILE_EXTENSION;
+use super::target::format_time;
+use crate::{Error, ProgressReporter, Result};
+
+/// When a series starts a chain, and removes one.
+#[derive(Clone, Copy, Debug)]
+pub struct SeriesOptions {
+    /// The age of a full backup from which on the next backup is a full one too.
+    pub full_interval: Duration,
+    /// The count of finished chains that stay when a new one has started. `None` keeps all.
+    pub kept_chain_count: Option<NonZeroUsize>,
+}
+
+/// The directory of a chain or a backup.
+struct NumberedDirectory {
+    number: u64,
+    created_at_ms: u64,
+    location: BackupLocation,
+}
+
+fn format_name(number: u64, unix_ms: u64) -> String {
+    format!("{number:06}-{}", format_time(unix_ms).to_string().replace(['-', ':'], ""))
+}
+
+/// Returns the number and the Unix time of a result of [`format_name`].
+fn parse_name(name: &str) -> Option<(u64, u64)> {
+    let (number, time) = name.split_once('-')?;
+    let [year, month, day, minute, second] =
+        [0..4, 4..6, 6..11, 11..13, 13..time.len()].map(|range| time.get(range));
+    let text = format!("{}-{}-{}:{}:{}", year?, month?, day?, minute?, second?);
+    let elapsed = humantime::parse_rfc3339(&text).ok()?.duration_since(std::time::UNIX_EPOCH);
+    Some((number.parse().ok()?, elapsed.ok()?.as_millis().try_into().ok()?))
+}
+
+/// Returns the numbered subdirectories of `location`, from the latest on.
+async fn list_numbered_directories(location: &BackupLocation) -> Result<Vec<NumberedDirectory>> {
+    let parse_directory = |name: String| {
+        let (number, created_at_ms) = parse_name(&name)?;
+        Some(NumberedDirectory { number, created_at_ms, location: location.join_name(&name) })
+    };
+    let names = location.list_directories().await?;
+    let mut directories = Vec::from_iter(names.into_iter().filter_map(parse_directory));
+    directories.sort_by_key(|entry| std::cmp::Reverse((entry.number, entry.created_at_ms)));
+    Ok(directories)
+}
+
+/// Returns the location that follows `directories`, the result of [`list_numbered_directories`] for `parent`.
+fn locate_next_directory(
+    parent: &BackupLocation,
+    directories: &[NumberedDirectory],
+    now_ms: u64,
+) -> BackupLocation {
+    let number = directories.first().map_or(0, |latest| latest.number).saturating_add(1);
+    parent.join_name(&format_name(number, now_ms))
+}
+
+/// Returns the latest backup of the series, chain directory or backup at `location` that had finished at `before_ms`, or
+/// else its earliest one. It skips unfinished backups.
+pub(super) async fn find_latest_backup(
+    location: &BackupLocation,
+    before_ms: Option<u64>,
+) -> Result<Option<Link>> {
+    if let Some(manifest) = Manifest::find(location).await? {
+        return Ok(Some(Link { location: location.clone(), manifest }));
+    }
+    let is_in_time = |time_ms| before_ms.is_none_or(|before_ms| time_ms <= before_ms);
+    let mut directories = list_numbered_directories(location).await?;
+    if directories.iter().any(|directory| is_in_time(directory.created_at_ms)) {
+        directories.retain(|directory| is_in_time(directory.created_at_ms));
+    } else {
+        directories.drain(..directories.len().saturating_sub(1));
+    }
+    let mut earliest = None;
+    for directory in directories {
+        match Box::pin(find_latest_backup(&directory.location, before_ms)).await? {
+            Some(link) if is_in_time(link.manifest.finished_at_ms) => return Ok(Some(link)),
+            link => earliest = link.or(earliest),
+        }
+    }
+    Ok(earliest)
+}
+
+/// Checks with one listing that `chain` has as many backups and bytes as `last` depends on. Reading a day's manifests
+/// one after another would take longer than the interval between two backups.
+async fn check_chain_size(chain: &BackupLocation, last: &Manifest) -> Result<()> {
+    let sizes = chain.list_files().await?;
+    let (mut link_count, mut byte_count) = (0, 0);
+    for (path, size) in &sizes {
+        let Some((directory, name)) = path.split_once('/') else { continue };
+        link_count += u64::from(name == MANIFEST_FILE_NAME);
+        if name.ends_with(FILE_EXTENSION)
+            && sizes.contains_key(&format!("{directory}/{MANIFEST_FILE_NAME}"))
+        {
+            byte_count += size;
+        }
+    }
+    let expected = last.measure_chain();
+    if link_count < expected.link_count || byte_count < expected.byte_count {
+        return Err(chain.create_error(format!(
+            "files are missing or truncated: link_count is {link_count} and byte_count is {byte_count}, expected {} and {}",
+            expected.link_count, expected.byte_count
+        )));
+    }
+    Ok(())
+}
+
+/// Returns the location of the next increment in `chain` and its base, or `None` if the chain has no finished backup.
+async fn plan_increment(
+    source: &BackupSource,
+    chain: &BackupLocation,
+) -> Result<Option<(BackupLocation, Link)>> {
+    let Some(base) = find_latest_backup(chain, None).await? else { return Ok(None) };
+    check_chain_size(chain, &base.manifest).await?;
+    source.check_base(&base).await?;
+    let directories = list_numbered_directories(chain).await?;
+    Ok(Some((locate_next_directory(chain, &directories, source.started_at_ms), base)))
+}
+
+/// Adds a backup to `series`: an increment of its latest backup, or a full one if that is due or cannot be a base.
+pub async fn extend_series(
+    admin: &AdminClient,
+    series: &BackupLocation,
+    options: SeriesOptions,
+    progress: &dyn ProgressReporter,
+) -> Result<CreatedBackup> {
+    if Manifest::find(series).await?.is_some() {
+        return Err(series.create_error("this is one backup, and not a series"));
+    }
+    let source = BackupSource::connect(admin).await?;
+    let (now_ms, chains) = (source.started_at_ms, list_numbered_directories(series).await?);
+    let is_recent = |chain: &&NumberedDirectory| {
+        Duration::from_millis(now_ms.abs_diff(chain.created_at_ms)) < options.full_interval
+    };
+    if let Some(chain) = chains.first().filter(is_recent) {
+        match plan_increment(&source, &chain.location).await {
+            Ok(Some((location, base))) => {
+                return source.write_backup(&location, Some(&base), progress).await;
+            }
+            Ok(None) => {}
+            Err(error @ (Error::InvalidBackup { .. } | Error::UnusableBase { .. })) => {
+                progress.report_notice(&format!("starting a new chain: {error}"));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    let location =
+        locate_next_directory(&locate_next_directory(series, &chains, now_ms), &[], now_ms);
+    let created = source.write_backup(&location, None, progress).await?;
+    if let Some(kept_count) = options.kept_chain_count {
+        let oldest_kept_ms = (options.full_interval.as_millis() * (kept_count.get() as u128 - 1))
+            .try_into()
+            .map_or(0, |duration_ms| now_ms.saturating_sub(duration_ms));
+        remove_old_chains(&chains, source.cluster_id, kept_count.get() - 1, oldest_kept_ms).await?;
+    }
+    Ok(created)
+}
+
+/// Removes the `chains` of the cluster `cluster_id` after the first `kept_count` finished ones, unless they were created
+/// after `oldest_kept_ms`: a run of early full backups must not displace the history. The chains of another cluster stay,
+/// because an empty replacement of a lost cluster would otherwise remove the only copy of its data.
+async fn remove_old_chains(
+    chains: &[NumberedDirectory],
+    cluster_id: u64,
+    mut kept_count: usize,
+    oldest_kept_ms: u64,
+) -> Result<()> {
+    for chain in chains {
+        let last = match find_latest_backup(&chain.location, None).await {
+            Err(Error::InvalidBackup { .. }) => continue,
+            last => last?,
+        };
+        match &last {
+            Some(link) if link.manifest.cluster_id != cluster_id => continue,
+            Some(_) if kept_count > 0 => kept_count -= 1,
+            _ if chain.created_at_ms > oldest_kept_ms => {}
+            _ => chain.location.remove_directory().await?,
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_round_trip_and_other_names_are_ignored() {
+        assert_eq!(format_name(12, 1_801_396_800_999), "000012-20270131T120000Z");
+        assert_eq!(parse_name("000012-20270131T120000Z"), Some((12, 1_801_396_800_000)));
+        for name in ["monday", "1-2", "2027-01-31", "000012-20270131T120000Z.old", "1-ääääääääää"]
+        {
+            assert_eq!(parse_name(name), None, "{name}");
+        }
+    }
+}
