@@ -21,8 +21,10 @@ pub fn reject_call(headers: &HeaderMap) -> Option<http::Response<Body>> {
         *response.status_mut() = StatusCode::UNSUPPORTED_MEDIA_TYPE;
         return Some(response);
     }
-    headers.get("grpc-encoding").filter(|&encoding| encoding != "identity")?;
-    let mut response = Status::unimplemented("the node accepts no compressed messages").into_http();
+    let encoding = headers.get("grpc-encoding").filter(|&encoding| encoding != "identity")?;
+    let mut response =
+        Status::unimplemented(format!("the node does not accept grpc-encoding {encoding:?}"))
+            .into_http();
     response.headers_mut().insert("grpc-accept-encoding", HeaderValue::from_static("identity"));
     mark_unreached_call(response.headers_mut());
     Some(response)
