@@ -22,7 +22,7 @@ const SLICE_INTERVAL_US: u64 = 10_000;
 const COST_PER_SLICE: i64 = 512;
 const MAX_BURST_COST: i64 = 2 * COST_PER_SLICE;
 /// Between these processing delays, of this node or a peer, the rate falls in inverse proportion.
-pub(crate) const MIN_DELAY_MS: u16 = 10;
+const MIN_DELAY_MS: u16 = 10;
 const MAX_DELAY_MS: u16 = 160;
 /// The count of this node's unfinished switches at which the slices stop, and at which urgent visits do.
 const MAX_SWITCH_COUNT: usize = 512;

@@ -17,6 +17,11 @@ use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item}
 pub(super) const MIN_PART_COST_BYTES: i64 = 2 << 10;
 /// The same for a part of a delta, because finding nothing to send also takes time.
 const MIN_DELTA_PART_COST_BYTES: i64 = 8 << 10;
+/// The rate rises only below this processing delay, from which admission limits the requests.
+const MAX_PROCESSING_DELAY_MS: u16 = 30;
+/// It also needs a round trip that has grown by less than this share or this time. That includes queues in the network.
+const MAX_ROUND_TRIP_GROWTH_PERCENT: u64 = 10;
+const MIN_ROUND_TRIP_GROWTH_US: u64 = 10_000;
 /// The time between flushes that only continue a snapshot.
 const PUMP_INTERVAL_US: u64 = 4_000;
 
@@ -50,14 +55,16 @@ struct SnapshotQueue {
 }
 
 impl SnapshotQueue {
-    /// Returns the processing delay of this node or the follower `node`, or the growth of their round trip if that is higher.
-    fn measure_delay_ms(&mut self, node: NodeId, context: &NodeContext) -> u16 {
+    /// Returns whether this node or the follower `node` is saturated, or the transfer has lengthened their round trip.
+    fn detect_delay(&mut self, node: NodeId, context: &NodeContext) -> bool {
         let round_trip_us = context.links.find_peer(node).and_then(|peer| peer.get_round_trip_us());
         self.min_round_trip_us = self.min_round_trip_us.into_iter().chain(round_trip_us).min();
-        let growth_us =
-            round_trip_us.zip(self.min_round_trip_us).map_or(0, |(us, min_us)| us - min_us);
-        (context.links.get_pair_processing_delay_ms(node, context.get_time_us()))
-            .max((growth_us / 1000).try_into().unwrap_or(u16::MAX))
+        let max_round_trip_us = (self.min_round_trip_us).map(|us| {
+            us + (us * MAX_ROUND_TRIP_GROWTH_PERCENT / 100).max(MIN_ROUND_TRIP_GROWTH_US)
+        });
+        round_trip_us > max_round_trip_us
+            || context.links.get_pair_processing_delay_ms(node, context.get_time_us())
+                >= MAX_PROCESSING_DELAY_MS
     }
 
     /// Removes the snapshot of `range` if `is_selected` accepts its stream's ID.
@@ -187,11 +194,13 @@ impl Donor {
     /// Continues the queued snapshots, oldest first, as far as the rate limit and the links permit.
     pub fn send_snapshots(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
         let now_us = context.get_time_us();
-        let measure_delay_ms = || {
+        let detect_delay = || {
             let queues = self.queues.iter_mut();
-            queues.map(|(&node, queue)| queue.measure_delay_ms(node, context)).max().unwrap_or(0)
+            queues.fold(false, |is_delayed, (&node, queue)| {
+                queue.detect_delay(node, context) || is_delayed
+            })
         };
-        self.rate.refill_budget(measure_delay_ms, context.get_settings(), now_us);
+        self.rate.refill_budget(detect_delay, context.get_settings(), now_us);
         while self.rate.has_budget() {
             let has_capacity = |node| {
                 (context.links.find_peer(node)).is_none_or(|peer| {

@@ -1,7 +1,6 @@
 //! The rate at which a donor sends snapshots. It rises until the nodes or the network show a delay.
 
 use crate::Settings;
-use crate::background_budget::MIN_DELAY_MS;
 
 /// The rate at the start and under delay, unless `transfer_bytes_per_s` is lower. A processing delay also raises the cost
 /// of each byte.
@@ -43,11 +42,10 @@ impl TransferRate {
         self.charged_bytes += size;
     }
 
-    /// Adds the budget for the time since the last call. `measure_delay_ms` gives the highest processing or queuing delay on
-    /// the way to a follower.
+    /// Adds the budget for the time since the last call. `detect_delay` tells whether the way to any follower is delayed.
     pub fn refill_budget(
         &mut self,
-        measure_delay_ms: impl FnOnce() -> u16,
+        detect_delay: impl FnOnce() -> bool,
         settings: &Settings,
         now_us: u64,
     ) {
@@ -56,7 +54,7 @@ impl TransferRate {
             // A rate that the links do not reach would take many steps to have an effect.
             let is_used = std::mem::take(&mut self.charged_bytes)
                 > self.bytes_per_s * STEP_INTERVAL_US / 2_000_000;
-            let percent = match is_used && measure_delay_ms() < MIN_DELAY_MS {
+            let percent = match is_used && !detect_delay() {
                 true => 100 + STEP_PERCENT,
                 false => 100 - STEP_PERCENT,
             };
@@ -76,12 +74,12 @@ impl TransferRate {
 mod tests {
     use super::*;
 
-    /// Returns the MiB that are sent in the last of ten seconds, if the delay is a function of the rate in MiB/s.
-    fn measure_rate(settings: &Settings, get_delay_ms: impl Fn(u64) -> u16) -> u64 {
+    /// Returns the MiB that are sent in the last of ten seconds, if a delay shows from `max_mib_per_s` on.
+    fn measure_rate(settings: &Settings, max_mib_per_s: u64) -> u64 {
         let (mut rate, mut sent_bytes) = (TransferRate::default(), 0);
         for now_us in (0..10_000_000).step_by(4_000) {
-            let delay_ms = get_delay_ms(rate.bytes_per_s >> 20);
-            rate.refill_budget(|| delay_ms, settings, now_us);
+            let is_delayed = rate.bytes_per_s >> 20 >= max_mib_per_s;
+            rate.refill_budget(|| is_delayed, settings, now_us);
             while rate.has_budget() {
                 rate.charge_bytes(128 << 10);
                 sent_bytes += if now_us >= 9_000_000 { 128 << 10 } else { 0 };
@@ -93,10 +91,10 @@ mod tests {
     #[test]
     fn rate_rises_until_a_delay_or_the_setting_limits_it() {
         let settings = Settings::default();
-        assert!(measure_rate(&settings, |_| 0) > 450);
-        assert!((135..165).contains(&measure_rate(&settings, |rate| (rate / 15) as u16)));
-        assert!((31..=32).contains(&measure_rate(&settings, |_| 50)));
+        assert!(measure_rate(&settings, u64::MAX) > 450);
+        assert!((135..165).contains(&measure_rate(&settings, 150)));
+        assert!((31..=32).contains(&measure_rate(&settings, 0)));
         let settings = Settings { transfer_bytes_per_s: 100 << 20, ..settings };
-        assert!((99..=100).contains(&measure_rate(&settings, |_| 0)));
+        assert!((99..=100).contains(&measure_rate(&settings, u64::MAX)));
     }
 }
