@@ -1,8 +1,8 @@
 //! The catch-up of one range: whether it is still needed, and which donor to ask.
 
 use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
-use rustc_hash::FxHashMap;
 
+use super::donor_queues::DonorQueues;
 use super::incoming_stream::{IncomingStream, has_image_space};
 use crate::context::NodeContext;
 use crate::format::{HeldState, PeerMessage};
@@ -15,8 +15,6 @@ const CLOSING_WAIT_US: u64 = 600_000;
 const RETRY_INTERVAL_US: u64 = 300_000;
 /// The shortest interval between two probes of an image for which the disk or the memory has had no room.
 const PROBE_INTERVAL_US: u64 = 3_000_000;
-/// The time for which a donor's window waits besides the round trip: for the follower's cycle and sync.
-const WINDOW_DELAY_US: u64 = 20_000;
 /// How long a learner continues without a reminder from the coordinator.
 const LEARNER_TIMEOUT_US: u64 = 15_000_000;
 
@@ -160,12 +158,12 @@ impl CatchUp {
     }
 
     /// Asks the next donor for a stream with the ID `stream`, if an attempt is due. Returns the donor. An image without
-    /// room is requested only if the node `may_probe` its size. `queued_counts` has the snapshots that each donor owes.
+    /// room is requested only if the node `may_probe` its size.
     pub fn send_request(
         &self,
         stream: u64,
         may_probe: bool,
-        queued_counts: &FxHashMap<NodeId, u64>,
+        queues: &DonorQueues,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Option<NodeId> {
@@ -188,7 +186,7 @@ impl CatchUp {
         let donors = self.list_donors(range, context);
         let mut donor = *donors.get(self.attempt_count % donors.len().max(1))?;
         if self.attempt_count == 0 && lacks_state(self.epoch.range, ranges) {
-            donor = self.find_fastest_donor(&donors, queued_counts, context).unwrap_or(donor);
+            donor = self.find_idle_donor(&donors, queues, context)?;
         }
         if !self.has_donor(donor) {
             context.count_event("earlier_member_asked");
@@ -213,24 +211,23 @@ impl CatchUp {
         Some(donor)
     }
 
-    /// Returns the named member among `donors` that would end a full image first. A link carries one window per round trip,
-    /// so a rebuild needs all of them, unless one is in its own region.
-    fn find_fastest_donor(
+    /// Returns the first named member of `donors` with capacity for a full image, or `None` if the image is to wait for one.
+    /// One link limits the rate, so a rebuild uses them all, unless the first donor is in its own region.
+    fn find_idle_donor(
         &self,
         donors: &[NodeId],
-        queued_counts: &FxHashMap<NodeId, u64>,
+        queues: &DonorQueues,
         context: &NodeContext,
     ) -> Option<NodeId> {
-        let is_named = |node: &NodeId| {
-            self.epoch
-                .find_member(*node)
-                .is_some_and(|index| self.epoch.get_member(index).boot.is_some())
+        let (epoch, first) = (&self.epoch, donors[0]);
+        let is_named = |node| {
+            epoch.find_member(node).is_some_and(|index| epoch.get_member(index).boot.is_some())
         };
-        donors.iter().copied().filter(is_named).min_by_key(|node| {
-            let (is_remote, round_trip_us) = context.get_distance(*node);
-            let image_count = queued_counts.get(node).unwrap_or(&0) + 1;
-            (is_remote, image_count * (u64::from(round_trip_us) + WINDOW_DELAY_US))
-        })
+        let (is_remote, _) = context.get_distance(first);
+        if !is_remote || !is_named(first) || epoch.range == RangeId::CONFIGURATION {
+            return Some(first);
+        }
+        donors.iter().copied().find(|&node| is_named(node) && queues.has_capacity(node))
     }
 
     /// Delays the next attempt, because the node has had no memory for the image.

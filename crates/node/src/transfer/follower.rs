@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use super::catch_up::{CatchUp, lacks_state};
 use super::copy_progress::CopyProgress;
 use super::donor::MIN_PART_COST_BYTES;
+use super::donor_queues::DonorQueues;
 use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent, compute_part_bytes};
 use super::move_budget::{MoveBudget, Offer};
 use crate::context::NodeContext;
@@ -45,8 +46,7 @@ pub(crate) struct CatchUps {
     progress: CopyProgress,
     /// The range of the last part from each donor, which sends one snapshot at a time.
     arriving_ranges: BTreeMap<NodeId, RangeId>,
-    /// The count of the streams of key ranges in `awaiting_snapshot` at each donor, during a tick.
-    queued_counts: FxHashMap<NodeId, u64>,
+    donor_queues: DonorQueues,
     /// When a snapshot last replaced a missing or quarantined replica.
     last_rebuild_us: Option<u64>,
 }
@@ -207,14 +207,9 @@ impl CatchUps {
             context.set_receiving_exempt_records(false);
             self.arriving_ranges.clear();
         }
-        self.queued_counts.clear();
-        for id in self.awaiting_snapshot.iter().filter(|&&id| id != RangeId::CONFIGURATION) {
-            if let Some(stream) =
-                self.by_range.get(id).and_then(|catch_up| catch_up.stream.as_ref())
-            {
-                *self.queued_counts.entry(stream.donor).or_default() += 1;
-            }
-        }
+        let streams =
+            self.awaiting_snapshot.iter().filter_map(|id| self.by_range.get(id)?.stream.as_ref());
+        self.donor_queues.handle_tick(streams.map(|stream| stream.donor));
         for &id in [RangeId::CONFIGURATION].iter().chain(urgent) {
             self.check_catch_up(id, has_set_aside_files, ranges, context);
             self.request_stream(id, ranges, context);
@@ -282,6 +277,7 @@ impl CatchUps {
                 }
                 if matches!(event, Some(StreamEvent::Installed { .. })) {
                     self.awaiting_snapshot.remove(&id);
+                    self.donor_queues.record_installation(donor);
                     self.last_rebuild_us = is_rebuild.then_some(now_us).or(self.last_rebuild_us);
                 }
                 return event;
@@ -421,7 +417,7 @@ impl CatchUps {
             && let Some(donor) = catch_up.send_request(
                 self.stream_count,
                 may_probe,
-                &self.queued_counts,
+                &self.donor_queues,
                 ranges,
                 context,
             )
@@ -435,8 +431,7 @@ impl CatchUps {
             catch_up.stream =
                 Some(IncomingStream::new(donor, self.stream_count, reset_count, is_probe));
             self.stream_count += 1;
-            *self.queued_counts.entry(donor).or_default() +=
-                u64::from(id != RangeId::CONFIGURATION);
+            self.donor_queues.record_request(donor);
             self.awaiting_snapshot.insert(id);
         }
     }

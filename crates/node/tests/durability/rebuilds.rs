@@ -38,12 +38,13 @@ fn start_rebuild(max_data_bytes: u64) -> Cluster {
 }
 
 #[test]
-fn rebuild_uses_every_member_as_a_donor() {
+fn rebuild_divides_its_images_among_the_members() {
     let mut cluster = start_rebuild(Settings::default().max_data_bytes);
     cluster.run_for(15);
     assert!(cluster.get_node(REBUILT_INDEX).get_status().data_bytes > 32 * VALUE_SIZE as u64);
     for index in 0..REBUILT_INDEX {
-        assert_ne!(cluster.get_counter(index, "transfer_full"), 0, "node index {index}");
+        let image_count = cluster.get_counter(index, "transfer_full");
+        assert!(image_count <= 4, "node index {index} has sent {image_count} of 9 images");
     }
 }
 
