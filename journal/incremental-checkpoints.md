@@ -65,3 +65,57 @@ Ranges of 32 to 64 MiB make that round trip weigh less for a rewrite, but not fo
 
 Any size above 4,000,000 records; five replicas; the wall time of a restart; the write latency during a checkpoint. Each increment scans its whole range, so that CPU time still grows with the data. A highest stamp per page would
 not help under uniform writes, which touch most pages.
+
+## Review and second version
+
+A model that had not written the code reviewed it. The sections above describe the first version; these points replace theirs.
+
+| Finding | Change |
+|---|---|
+| A delta omits the removal and retention fields at their defaults. A pending step without effect returns them there, so a file, or a follower, kept the step, and its digest differed. | The first chunk resets them. |
+| Salvage stopped at the first damaged increment or trailer. | It continues. The keys of a lost chunk keep their earlier values and get no write of the log, which would give them states that they never had. A trailer has two copies. |
+| A limit per file needs about 3 bytes per byte of increments. A short disk rewrote every file at once, and placement counted the increments as used space. | One limit per node, half of the data or what the disk spares. The files with the largest obsolete share go first, which needs 2 bytes. Placement counts the obsolete bytes as free. |
+| The rule for full images had no test. | It has one, and a mutant. |
+
+One damaged chunk now costs at most its own writes and the log's writes to that range, and no key is missing. That was also the worst case before increments, with a chunk of missing keys besides. It is more likely now, because
+each increment has a last chunk, whose loss leaves every later request ID uncertain.
+
+### The log's bound
+
+| Option | Verdict |
+|---|---|
+| The log's excess as a processing delay | Not built. It would limit reads too, and lengthen every failure timeout by eight times that delay. |
+| Refuse writes from a fixed size until the checkpoint ends | Not built. That is a stall of many seconds at this size. |
+| Refuse only if a majority is behind | Not built. The nodes' checkpoints are out of phase, so each would pass its bound alone. |
+| **A permitted size that grows with the checkpoint's progress, reported to the peers. A node that is behind alone counts as slow.** | Chosen. |
+
+The price is the load's rate where the checkpoint is slower. With a limit of 32 MiB, 4,000,000 records took 42 to 44 s instead of 16 to 20 s, under another load of the machine, and the log peaked at 102 to 105 MB instead of 1,040.
+The segments' own granularity puts that up to 4 MB above the old formula, so the documented bound has 24 MiB more for small limits.
+
+Two mistakes showed only at full size, as refused writes. The pauses between writes took 68% of the snapshot thread's time while the log was behind, and 1.6 to 7% of 100,000 writes/s failed; the pace is now about three times as fast.
+With cycles of 60 ms and a job per range, the thread waited for its next job half of the time; a job now appends to a 32nd of the data. With both changes, [five nodes](large-nodes.md) limited no write at 67,000 writes/s. Neither was measured alone.
+
+### Measurements
+
+Each row is one run on one node with 4 CPUs, with uniform overwrites of 220 bytes, before those two changes.
+
+| Records | Log limit | Writes/s | Disk bytes per client byte | Peak of all files |
+|---|---|---|---|---|
+| 4,000,000 | 32 MiB, with a horizon of 1 s | 50,000 | 4.3 | 1.8 GB |
+| 4,000,000 | The same | 60,000 | 4.8 | 2.0 GB |
+| 67,000,000 | The default | 100,000 | 4.4 and 4.5, in two periods of 100 s after the load | 26.1 GB, with 1,020 MB of log and 19.6 GiB resident |
+
+The periods at full size replaced only a part of the files, so they are not the steady state. The figure still depends on the write rate, through the batches' padding and the repeated horizon interval; low rates were not measured again.
+The longer log was not run again: it had 6.0 at a disk size that does not fit, so increments stay.
+
+### The start
+
+A start searched and rewrote a page for each record of an increment. It now sorts the increments' keys and merges them with the base, on twice as many threads as CPUs. Both changes were measured together.
+
+| Seconds until the directory is read | Before | After |
+|---|---|---|
+| 4,000,000 records, 4 CPUs, alternating | 2.7, 1.8, 1.7 (4.0 to 4.4 of user time) | 1.6, 1.8, 1.7 (3.0 to 3.4) |
+| 67,000,000 records, 4 CPUs | 36, 34 | Not run |
+| 67,000,000 records, five machines of 8 cores; the old build ran first | 53, 43, 52, 37, 37 | 24, 23, 22, 18, 18 |
+
+The disk now sets the time. Fewer obsolete bytes would shorten it, and take the writes above 5. Direct reads need a tenth of the kernel's time of buffered ones, at the same rate, and were not built.
