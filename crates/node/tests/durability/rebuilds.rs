@@ -5,27 +5,23 @@ use epochkv_node::{Request, Settings};
 
 use crate::last_copies::Cluster;
 
-const RANGE_KEYS: [[&str; 4]; 8] = [
-    ["a0", "a1", "a2", "a3"],
-    ["b0", "b1", "b2", "b3"],
-    ["c0", "c1", "c2", "c3"],
-    ["d0", "d1", "d2", "d3"],
-    ["e0", "e1", "e2", "e3"],
-    ["f0", "f1", "f2", "f3"],
-    ["g0", "g1", "g2", "g3"],
-    ["h0", "h1", "h2", "h3"],
-];
+/// Enough to fill the queue of every donor.
+const RANGE_COUNT: usize = 16;
+const RANGE_KEY_COUNT: usize = 4;
 const VALUE_SIZE: usize = 130_000;
 const MAX_RANGE_BYTES: u64 = 600_000;
 const REBUILT_INDEX: usize = 4;
 
-/// Returns five nodes with eight ranges of 0.5 MB, after emptying one of them and starting it with `max_data_bytes`.
+/// Returns five nodes with ranges of 0.5 MB, after emptying one of them and starting it with `max_data_bytes`.
 fn start_rebuild(max_data_bytes: u64) -> Cluster {
     let mut cluster = Cluster::start(5, 5, 32 << 20);
-    let keys = RANGE_KEYS[1..].iter().map(|keys| keys[0].into()).collect();
+    let keys = (1..RANGE_COUNT).map(|index| format!("{index:02}").into()).collect();
     cluster.run_request(Request::Configure(ConfigCommand::Split { keys, reason: "test".into() }));
     cluster.run_for(5);
-    RANGE_KEYS.as_flattened().iter().for_each(|key| cluster.put_value(key, &[7; VALUE_SIZE]));
+    for index in 0..RANGE_COUNT * RANGE_KEY_COUNT {
+        let key = format!("{:02}-{index}", index % RANGE_COUNT);
+        cluster.put_value(key.leak(), &[7; VALUE_SIZE]);
+    }
     // At this rate an image takes several ticks.
     cluster.settings.transfer_bytes_per_s = 500_000;
     cluster.settings.max_range_bytes = MAX_RANGE_BYTES;
@@ -41,10 +37,16 @@ fn start_rebuild(max_data_bytes: u64) -> Cluster {
 fn rebuild_divides_its_images_among_the_members() {
     let mut cluster = start_rebuild(Settings::default().max_data_bytes);
     cluster.run_for(15);
-    assert!(cluster.get_node(REBUILT_INDEX).get_status().data_bytes > 32 * VALUE_SIZE as u64);
+    assert!(
+        cluster.get_node(REBUILT_INDEX).get_status().data_bytes
+            > (RANGE_COUNT * RANGE_KEY_COUNT * VALUE_SIZE) as u64
+    );
     for index in 0..REBUILT_INDEX {
         let image_count = cluster.get_counter(index, "transfer_full");
-        assert!(image_count <= 4, "node index {index} has sent {image_count} of 9 images");
+        assert!(
+            (1..=7).contains(&image_count),
+            "node index {index} has sent {image_count} of 17 images"
+        );
     }
 }
 
