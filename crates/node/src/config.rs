@@ -64,7 +64,7 @@ pub struct Settings {
     pub max_range_backlog: usize,
     /// The total size of unacknowledged frames to one peer above which they are dropped, unless they are draining.
     pub max_link_buffer_bytes: usize,
-    /// Whether frames to peers are compressed. With records in JSON that saves about a third of the bytes between regions.
+    /// Whether frames to peers are compressed. With records in JSON that saves about a quarter of the bytes between regions.
     /// It is off because the size of an encrypted frame then depends on what the values of different clients have in
     /// common, which lets a client that observes the network test guesses of another's values. Turn it on if all clients
     /// may read all keys. See `journal/bytes-between-regions.md`.

@@ -211,7 +211,7 @@ pub struct RuntimeSettings {
     pub congestion_control: String,
     /// Whether busy links between regions use UDP with forward error correction where the network allows it.
     pub use_datagrams: bool,
-    /// Whether a path without recent loss gets a quarter of the repair datagrams. That saves a tenth to a quarter of the bytes
+    /// Whether a path without recent loss gets a quarter of the repair datagrams. That saves 15 to 23% of the bytes
     /// between regions. It is off because the first losses then delay writes by up to a round trip. Turn it on if the links
     /// between the regions rarely lose packets. See `journal/bytes-between-regions.md`.
     pub sparse_repair: bool,
