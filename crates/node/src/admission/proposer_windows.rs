@@ -41,6 +41,9 @@ pub(crate) enum Submitter {
     /// The requests on holds.
     Holds,
     ExpiryTimer,
+    /// The transactions with an earlier attempt that may take effect. A refusal would leave their outcome unknown, so only
+    /// the request timeout ends their wait.
+    Unresolved,
 }
 
 impl Submitter {
@@ -109,7 +112,8 @@ impl ProposerWindow {
             self.window.get_limit().is_some() && self.queue_limit.is_overloaded(now_us);
         let is_expired = |submitter: Submitter, item: &WaitingTransaction| {
             let is_brief = is_overloaded && submitter.repeats_refused_requests();
-            now_us > item.arrived_at_us + if is_brief { OVERLOAD_WAIT_US } else { max_wait_us }
+            let wait_us = if is_brief { OVERLOAD_WAIT_US } else { max_wait_us };
+            submitter != Submitter::Unresolved && now_us > item.arrived_at_us + wait_us
         };
         self.waiting.remove_oldest(is_expired, refuse);
     }
@@ -128,6 +132,11 @@ pub(crate) struct ProposerWindows {
 impl ProposerWindows {
     pub fn get_waiting_count(&self) -> usize {
         self.waiting_count
+    }
+
+    /// Returns the highest delay that a proposer has reported recently.
+    pub fn find_max_delay_ms(&self) -> u16 {
+        self.windows.values().map(|entry| entry.delay_ms).max().unwrap_or(0)
     }
 
     fn is_at_total_limit(&self) -> bool {

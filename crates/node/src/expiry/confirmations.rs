@@ -39,7 +39,7 @@ pub(crate) struct Confirmations {
 }
 
 /// Returns the state of the key of `entry` in `range`, if it has the deadline of `entry`.
-fn find_current_state(
+pub(super) fn find_current_state(
     range: RangeId,
     entry: &ExpiringKey,
     views: &Views,

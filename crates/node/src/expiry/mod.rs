@@ -7,11 +7,13 @@
 //! | `confirmations` | Asks the members of a range when the duration of a key ends |
 //! | `deadlines` | Converts the durations of a request into deadlines |
 //! | `holds` | Runs the steps of a client's request on a hold |
+//! | `pacing` | Limits the expiries of holds in flight |
 //! | `timer` | Ends the keys and holds whose deadlines have passed |
 
 mod confirmations;
 mod deadlines;
 mod holds;
+mod pacing;
 mod timer;
 
 pub(crate) use self::deadlines::assign_deadlines;

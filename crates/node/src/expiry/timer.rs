@@ -16,7 +16,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::TIMER_TOKEN_FLAG;
-use super::confirmations::Confirmations;
+use super::confirmations::{Confirmations, find_current_state};
+use super::pacing::HoldPacing;
 use crate::context::NodeContext;
 use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
@@ -41,11 +42,13 @@ const TURN_DURATION_MS: u64 = 5_000;
 #[derive(Debug, Default)]
 pub(crate) struct ExpiryTimer {
     pub confirmations: Confirmations,
+    /// Holds pass it before their confirmation, which must not be outdated when their expiry starts.
+    pacing: HoldPacing,
     /// The keys of the unanswered requests, by token.
     running: FxHashMap<u64, ExpiringKey>,
     /// The keys of the answered requests, each with the monotonic time from which it may expire again.
     answered: VecDeque<(u64, ExpiringKey)>,
-    /// The keys in `confirmations`, `running` and `answered`.
+    /// The keys in `pacing`, `confirmations`, `running` and `answered`.
     started: FxHashSet<ExpiringKey>,
     last_token: u64,
     /// Where the last run has reached its limits, and a sweep continues. Keys that cannot expire must not keep the later ones from it.
@@ -82,13 +85,15 @@ impl ExpiryTimer {
             self.started.remove(&key);
             if self.started.is_empty() {
                 // It returns the memory of a burst.
-                (self.started, self.running, self.answered) = Default::default();
+                (self.started, self.running, self.answered, self.pacing) = Default::default();
             }
         }
         self.next_run_us = None;
         let first_times_ms =
             [parts.ranges.find_first_deadline_ms(), views.find_first_deadline_ms()];
-        let first_ms = first_times_ms.into_iter().flatten().min();
+        // A waiting hold needs further runs also if its key has ended meanwhile.
+        let waiting_ms = (self.pacing.get_waiting_count() > 0).then_some(0);
+        let first_ms = first_times_ms.into_iter().flatten().chain(waiting_ms).min();
         if first_ms.is_none() && self.confirmations.find_next_visit_us().is_none() {
             return;
         }
@@ -102,6 +107,16 @@ impl ExpiryTimer {
             && now_us >= self.last_run_us + MIN_RUN_INTERVAL_US
         {
             for (range, key) in self.select_keys(horizon_ms, views, parts) {
+                let state = find_current_state(range, &key, views, parts.ranges);
+                match state.is_some_and(|state| Hold::from_state(&state).is_some()) {
+                    true => self.pacing.add_hold(range, key),
+                    false => self.confirmations.add_key(range, key),
+                }
+            }
+            let delay_ms = parts.requests.get_transaction_delay_ms();
+            for (range, key) in
+                self.pacing.take_holds(MAX_RUN_REQUEST_COUNT, delay_ms, passed_ms, now_us)
+            {
                 self.confirmations.add_key(range, key);
             }
             (self.horizon_ms, self.last_run_us) = (horizon_ms, now_us);
@@ -111,7 +126,10 @@ impl ExpiryTimer {
         {
             match state {
                 Some(state) => self.start_expiry(key, &state, id_time_ms, parts),
-                None => self.answered.push_back((now_us + REPETITION_DELAY_US, key)),
+                None => {
+                    self.pacing.finish_hold(&key, false);
+                    self.answered.push_back((now_us + REPETITION_DELAY_US, key));
+                }
             }
         }
         let next_selection_us = first_ms.map(|first_ms| {
@@ -134,6 +152,7 @@ impl ExpiryTimer {
         let max_running_count = context.get_settings().max_pending_requests.div_ceil(4);
         let max_key_count = max_running_count
             .saturating_sub(self.running.len() + self.confirmations.count_keys())
+            .saturating_sub(self.pacing.get_waiting_count())
             .min(MAX_RUN_REQUEST_COUNT);
         let started = &mut self.started;
         let mut run = Run { horizon_ms, started, max_key_count, entry_count: 0, keys: Vec::new() };
@@ -222,6 +241,7 @@ impl ExpiryTimer {
             Response::Write(_) | Response::Transaction(_) => "expiry_without_effect",
             _ => "expiry_failed",
         });
+        self.pacing.finish_hold(&key, true);
         self.answered.push_back((context.get_time_us() + REPETITION_DELAY_US, key));
     }
 }

@@ -100,6 +100,7 @@ impl RequestRouter {
     pub fn find_submitter(&self, request_number: u64) -> Option<(Submitter, u64)> {
         let pending = self.pending.find(request_number)?;
         let submitter = match pending.caller {
+            _ if pending.open_attempt_count > 0 => Submitter::Unresolved,
             Caller::Client { client, is_ordered, .. } => Submitter::Client { client, is_ordered },
             _ if pending.request.has_priority() => Submitter::ExpiryTimer,
             _ => Submitter::Holds,
@@ -110,6 +111,15 @@ impl RequestRouter {
     /// Sets the count of the transactions that wait for room at a proposer. They cause no work, so the window omits them.
     pub fn set_waiting_transaction_count(&mut self, count: usize) {
         self.waiting_transaction_count = count;
+    }
+
+    pub fn set_proposer_delay(&mut self, delay_ms: u16) {
+        self.proposer_delay_ms = delay_ms;
+    }
+
+    /// Returns the highest processing delay among the nodes that execute this origin's transactions.
+    pub fn get_transaction_delay_ms(&self) -> u16 {
+        self.get_limiting_delay_ms().max(self.proposer_delay_ms)
     }
 
     /// Returns the processing delay of this node and of the peers that its proposals need.

@@ -1,9 +1,11 @@
-//! Transactions beyond the CPU time of their keys' replicas. The origins are other nodes, which stay idle.
+//! Transactions and expiries beyond the CPU time of their keys' replicas. The origins are other nodes, which stay idle.
 
 use std::ops::Range;
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_kv::{Operation, Transaction, TransactionOperation};
+use epochkv_kv::{
+    Command, HoldAction, HoldLeg, HoldRequest, Operation, Transaction, TransactionOperation,
+};
 use epochkv_node::Request;
 use epochkv_simulator::{Action, CpuCosts, RunReport, Scenario};
 
@@ -14,6 +16,8 @@ const CAPACITY_PER_S: u64 = 1_200;
 /// They hold the configuration log, and nodes 6 to 10 the keys.
 const ORIGINS: [u32; 3] = [1, 2, 3];
 const LOAD_START_MS: u64 = 3_000;
+const HOLD_COUNT: u64 = 4_000;
+const EXPIRY_MS: u64 = 12_000;
 
 /// Returns `rate_per_s` bookings of two legs and a record during `times_ms`.
 fn send_bookings(times_ms: Range<u64>, rate_per_s: u64) -> Script {
@@ -34,6 +38,24 @@ fn send_bookings(times_ms: Range<u64>, rate_per_s: u64) -> Script {
         (time_us, Action::SendMeasured(origin, Request::Transaction(transaction)))
     };
     times_us.enumerate().map(send_booking).collect()
+}
+
+/// Returns `HOLD_COUNT` holds on one leg, which are created in 6 s and all expire at [`EXPIRY_MS`].
+fn send_holds() -> Script {
+    let operation =
+        Operation::Add { delta: HOLD_COUNT as i64, min: None, max: None, if_present: false };
+    let command = Command { key: "leg".into(), request_id: "capacity".into(), operation };
+    let send_hold = |index: u64| {
+        let time_us = (LOAD_START_MS + 1_000) * 1000 + index * 6_000_000 / HOLD_COUNT;
+        let legs = vec![HoldLeg { key: "leg".into(), amount: 1 }];
+        let action = HoldAction::Create { legs, ttl_ms: EXPIRY_MS - time_us / 1000 };
+        let (key, request_id) = (format!("hold/{index}").into(), format!("hold-{index}").into());
+        let request = Request::Hold(HoldRequest { key, request_id, action }.into());
+        (time_us, Action::SendOnce(NodeId(ORIGINS[index as usize % ORIGINS.len()]), request))
+    };
+    let capacity =
+        create_script(LOAD_START_MS, Action::SendOnce(NodeId(1), Request::Write(command)));
+    capacity.into_iter().chain((0..HOLD_COUNT).map(send_hold)).collect()
 }
 
 fn run_load(parts: &[Script]) -> RunReport {
@@ -86,4 +108,30 @@ fn load_near_the_capacity_is_not_refused() {
     ];
     let result_count = list_latencies_ms(&run_load(&script), 0..u64::MAX).len();
     assert_eq!(result_count, script.concat().len());
+}
+
+/// Runs `bookings` beside the expiry of all holds, and requires that each hold has returned its unit once by `end_ms`.
+fn run_mass_expiry(bookings: Script, end_ms: u64) -> RunReport {
+    let check = create_script(end_ms, Action::CheckValue("leg", "4000"));
+    let report = run_load(&[send_holds(), bookings, check]);
+    assert_eq!(report.load_counters.get_count("hold_expired"), HOLD_COUNT);
+    report
+}
+
+#[test]
+fn bookings_keep_their_latency_while_all_holds_of_a_rush_expire() {
+    let bookings = send_bookings(EXPIRY_MS - 1_000..EXPIRY_MS + 7_000, CAPACITY_PER_S / 3);
+    let booking_count = bookings.len();
+    let latencies_ms =
+        list_latencies_ms(&run_mass_expiry(bookings, EXPIRY_MS + 10_000), 0..u64::MAX);
+    assert_eq!(latencies_ms.len(), booking_count);
+    let p99_ms = latencies_ms[booking_count * 99 / 100];
+    assert!(p99_ms < 700, "p99_ms {p99_ms}");
+}
+
+#[test]
+fn holds_that_expire_under_overload_return_their_units_once() {
+    let bookings = send_bookings(EXPIRY_MS - 1_000..EXPIRY_MS + 4_000, 3 * CAPACITY_PER_S);
+    let report = run_mass_expiry(bookings, EXPIRY_MS + 12_000);
+    assert_ne!(report.load_counters.get_count("transaction_shed"), 0);
 }
