@@ -124,3 +124,6 @@ versions have a mean of 605 ms, and 3 and 1 of 192 runs exceed 2,000 ms. So that
 
 **Beyond capacity**, one run each of `5d44774f`: 50,000, 65,000 and 100,000 bookings/s failed 11%, 8% and 44%. Twelve keys at 11,250 and 22,500/s failed nearly every request in the last second, and the runs did not end within 70 s.
 That collapse was not profiled. With two workers per region, the opening had a p99 of 840 in one run and failed 1.3% of its writes in another.
+
+I suspected a regression in the rebase, and ran the build of the first table alternately with `db36c6fc`, with one worker per region. There is none: the opening's p99 was 439, 342 and 364 against 321, 335 and 313,
+and that of 40,000 bookings/s was 314, 302 and 283 against 288, 287 and 285. So the second worker or that run's host caused the 840; the two were not separated.
