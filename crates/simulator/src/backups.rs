@@ -14,6 +14,7 @@ use epochkv_kv::{
 };
 use epochkv_node::{CopyRequest, RangeCopy, Request, Response, Settings};
 
+use crate::backup_chain::BackupChain;
 use crate::faults::REMOVAL_KEY;
 use crate::simulation::Simulation;
 use crate::snapshots::SnapshotReader;
@@ -44,6 +45,7 @@ pub(crate) struct Backups {
     missing_keys: BTreeSet<Bytes>,
     items: Vec<BackupItem>,
     pub snapshot: Option<SnapshotReader>,
+    pub chain: BackupChain,
     pub finished: Option<Vec<BackupItem>>,
 }
 

@@ -17,6 +17,7 @@
 //! assert_eq!(report.failure, None);
 //! ```
 
+mod backup_chain;
 mod backups;
 mod batches;
 mod boot_history;

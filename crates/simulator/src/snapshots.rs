@@ -206,6 +206,8 @@ impl Simulation {
             reader.round_start_us = now_us + self.random.draw_uniform(1..=3) * DRAIN_DELAY_US;
             return Ok(());
         };
+        let has_delta = self.backups.chain.add_link(&copies, &effects);
+        self.counters.add_count("sim_backup_increment", has_delta.into());
         copies.iter_mut().for_each(|(keys, copy)| copy.store.apply_queue_effects(&effects, keys));
         self.record_snapshot(reader, &copies)?;
         *reader =
@@ -224,6 +226,7 @@ impl Simulation {
             )?;
             items.extend(store.iter_backup_items().filter(|item| keys.contains(&item.key)));
         }
+        self.backups.chain.check_snapshot(&items)?;
         self.backups.check_whole_transactions(&items, &(&KeyInterval::default()).into())?;
         // The backup of the restored cluster has only the clients' keys.
         items.retain(|item| self.clients.workload.iter_all_keys().any(|key| *key == item.key));
