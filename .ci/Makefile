@@ -68,7 +68,7 @@ platforms: $(call filter_selected,demo)
 
 test:
 	$(call run_timed,24-31) cargo test --workspace --locked --no-fail-fast
-faults:
+faults: setup-chrony
 	$(call run_timed,12-23) .ci/suites/$@
 audit:
 	$(call run_timed,20-23) .ci/suites/$@

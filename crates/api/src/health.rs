@@ -115,6 +115,8 @@ define_problem_kinds! {
         "Once no client retries an earlier permanent request ID, run `epochkv request-id reopen --all`."),
     NoHost("no-host", Healthy,
         "For local reads, set host to the name of the physical machine, and restart the node."),
+    NoLocalReads("no-local-reads", Healthy,
+        "Give every node a host setting, and run chrony or ClockBound with an error below 10 ms on each machine."),
     /// A kind of a later release.
     #[serde(other)]
     Other("other", Healthy, "Use the command line of the node's release."),

@@ -78,6 +78,9 @@ pub struct NodeStatus {
     /// Whether `settings.reads` asks for lease reads, which the node cannot give without `host`.
     #[serde(default)]
     pub needs_host: bool,
+    /// Set with `reads = "bounded-clock"`.
+    #[serde(default)]
+    pub local_reads: Option<crate::LocalReadStatus>,
     /// Whether the node stalls so much that its ranges leave it out where they can.
     #[serde(default)]
     pub is_slow: bool,

@@ -9,10 +9,34 @@ use crate::{Epoch, Instance, LogPosition, MemberIndex, MemberSet, Message, Recor
 pub struct LinkState {
     /// The latest local time whose frame the member has answered.
     pub echo_us: u64,
-    /// The member stamps no further command at or below this timestamp.
+    /// The member stamps no further command at or below this timestamp, and permits the execution of those commands.
     pub promise: Timestamp,
+    /// The member stamps no further command at or below this timestamp either. Above `promise` its date has not passed, and
+    /// the member's local reads rely on nothing there being executed.
+    pub dated_promise: Timestamp,
     /// The local time until which the member may rely on the lease that this node granted it.
     pub grant_expiry_us: u64,
+    /// The same for the member's local reads in timestamp order.
+    pub read_grant_expiry_us: u64,
+    /// Whether the member's echoes are grants for this node's local reads.
+    pub grants_local_reads: bool,
+}
+
+impl LinkState {
+    /// Returns whether a connected member had accepted no closing when a read with `proof` arrived at `arrived_at_us`.
+    pub fn confirms_local_read(&self, arrived_at_us: u64, proof: &ReadProof) -> bool {
+        self.echo_us >= arrived_at_us
+            || (self.grants_local_reads && self.echo_us > proof.granted_after_us)
+    }
+}
+
+/// What two bounded clocks, both read after the arrival of a read, show about the time of that arrival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct ReadProof {
+    /// No other member had been permitted to use a higher promise of this node.
+    pub timestamp: Timestamp,
+    /// The grants for the frames that this node sent after this local time were unexpired.
+    pub granted_after_us: u64,
 }
 
 /// The proof, from two clocks, that recent grants were unexpired when some reads arrived.
@@ -45,6 +69,14 @@ pub trait Environment {
     fn get_link(&self, member: MemberIndex) -> LinkState;
     /// Returns the latest lease proof, if lease reads are enabled.
     fn get_lease(&self) -> Option<Lease>;
+    /// Returns the proof for a local read that arrived at `arrived_at_us`, once there is one.
+    fn find_read_proof(&self, _arrived_at_us: u64) -> Option<ReadProof> {
+        None
+    }
+    /// Returns whether members may rely on grants of this boot, or of the previous one, for their local reads.
+    fn grants_local_reads(&self) -> bool {
+        false
+    }
     /// Returns the members that an operator has declared lost.
     fn get_lost_members(&self) -> MemberSet;
 }

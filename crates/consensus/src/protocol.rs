@@ -23,7 +23,7 @@ pub(crate) struct Context<'a> {
 pub(crate) struct ReadPosition {
     /// The join of what a majority had voted on. The local lanes hold all of it.
     pub frontier: Frontier,
-    /// The local clock at the read's arrival.
+    /// The local clock at the read's arrival, or the lower timestamp of its [`crate::ReadProof`].
     pub clock: Timestamp,
 }
 
@@ -98,6 +98,11 @@ pub(crate) trait Protocol {
     /// Returns an unexecuted instance that may precede an executed one on another key, in a protocol with one order of all.
     fn find_overtaken(&self) -> Option<InstanceId> {
         None
+    }
+
+    /// Returns whether a pause would keep the unexecuted instance `id` from becoming ready.
+    fn is_unstable(&self, _id: InstanceId) -> bool {
+        false
     }
 
     /// While paused, only the instances that [`Self::find_overtaken`] could return become ready.

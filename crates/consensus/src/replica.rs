@@ -9,7 +9,7 @@ use crate::voter::Voter;
 use crate::{
     Ballot, BootId, Closing, CutoverMessage, CutoverPlan, DiskTrust, Entry, Epoch, EpochLog,
     Frontier, Host, Instance, InstanceId, LogPosition, MemberIndex, MemberSet, Message, Proposal,
-    ProposalRefusal, ProtocolKind, Record, Status, SwitchMessage, Timestamp,
+    ProposalRefusal, Record, Status, SwitchMessage, Timestamp, may_use_streams,
 };
 
 /// How far back a survivor shares a failed member's lane. The others have its earlier instances, unless packets were lost.
@@ -20,7 +20,7 @@ const SHARED_TAIL_US: u64 = 150_000;
 pub struct Wakeup {
     /// When the synced log position rises.
     pub after_sync: bool,
-    /// When a [`crate::LinkState`] or the [`crate::Lease`] changes.
+    /// When a [`crate::LinkState`] or the [`crate::Lease`] changes, or a [`crate::ReadProof`] arrives.
     pub on_link_change: bool,
     /// At this local time.
     pub at_us: Option<u64>,
@@ -47,7 +47,7 @@ impl Replica {
         grant_expiry_us: u64,
     ) -> Self {
         let role = Role::new(own_index);
-        Self { log, trust, role, cutover: None, grants: Grants::Until(grant_expiry_us) }
+        Self { log, trust, role, cutover: None, grants: Grants::new(grant_expiry_us) }
     }
 
     /// Starts voting. The epoch must name the running boot, and the replica must be new and hold the state before it.
@@ -264,9 +264,7 @@ impl Replica {
                 });
             }
             (Message::Sealed, _) => {
-                if self.get_leader() == Some(sender) {
-                    self.grants = Grants::Released;
-                }
+                self.grants.release_readers(MemberSet::from_member(sender));
                 self.disconnect_member(sender);
             }
             (Message::Opened, Role::Voter(voter)) => voter.votes.connected.insert(sender),
@@ -412,11 +410,10 @@ impl Replica {
         if self.role.find_switch().is_none() {
             return Wakeup::default();
         }
-        let check_at_us =
-            self.get_leader().and_then(|leader| self.grants.poll_expiry(leader, host));
+        let check_at_us = self.grants.poll_expiry(self.log.get_epoch(), host);
         let may_accept = check_at_us.is_none();
         self.run_switch(host, |switch, context| switch.advance_phases(may_accept, context));
-        let needs_check = matches!(self.grants, Grants::Renewing(_))
+        let needs_check = self.grants.is_renewing()
             || self.role.find_switch().is_some_and(Switch::is_withholding_answer);
         Wakeup { at_us: check_at_us.filter(|_| needs_check), ..Wakeup::default() }
     }
@@ -457,8 +454,8 @@ impl Replica {
         self.seal_replica(host, |voter, host| {
             host.send_message(voter.votes.peers, &Message::Sealed)
         });
-        // A leader takes no read after its `LaneEnd`.
-        self.grants = Grants::Released;
+        // Only proposers read from grants, and none takes a read after its `LaneEnd`.
+        self.grants.release_readers(self.log.get_epoch().get_proposers());
         self.run_switch(host, |switch, context| {
             switch.handle_message(own_index, proposal, context)
         });
@@ -471,13 +468,6 @@ impl Replica {
         let votes = &self.role.find_voter().expect("only a voter sends cutover messages").votes;
         host.send_message(votes.peers, &Message::Cutover(message.clone()));
         self.cutover.get_or_insert_default().handle_message(votes.own_index, message);
-    }
-
-    fn get_leader(&self) -> Option<MemberIndex> {
-        match self.log.get_epoch().protocol {
-            ProtocolKind::MultiPaxos { leader } => Some(leader),
-            ProtocolKind::Dependency | ProtocolKind::Timestamp { .. } => None,
-        }
     }
 
     fn run_switch(
@@ -509,17 +499,19 @@ impl Replica {
         host: &mut dyn Host,
         send_notice: impl FnOnce(&Voter, &mut dyn Host),
     ) {
+        let epoch = self.log.get_epoch();
+        // A standby may be a copy that has replaced this boot's sealed voter.
+        if let Role::Standby(own_index) = self.role
+            && may_use_streams(epoch)
+            && epoch.get_named_members().contains(own_index)
+        {
+            self.grants.record_notice(host.get_log_position(), epoch, host);
+        }
         let Some(voter) = self.role.seal() else { return };
         send_notice(&voter, host);
-        match self.get_leader() {
-            Some(leader) if leader == voter.votes.own_index => self.grants = Grants::Released,
-            Some(leader) => {
-                self.grants.record_notice(leader, voter.get_opening_position(), host);
-                if let Grants::Renewing(_) = self.grants {
-                    host.count_event("seal_notice_held");
-                }
-            }
-            None => {}
+        self.grants.record_seal(voter.votes.own_index, voter.get_opening_position(), epoch, host);
+        if self.grants.is_renewing() {
+            host.count_event("seal_notice_held");
         }
     }
 }

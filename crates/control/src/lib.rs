@@ -26,5 +26,6 @@ pub use extension::Extension;
 pub use load::LoadSampler;
 pub use policy::{
     Decision, Observation, PolicySettings, RangePolicy, RoundTrips, choose_coordinator,
+    compute_promise_delay_us,
 };
 pub use state::{ConfigDecoder, ConfigState};

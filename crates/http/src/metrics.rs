@@ -93,6 +93,7 @@ impl Collector for Snapshot {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_node(&mut encoder)?;
         self.encode_problems(&mut encoder)?;
+        self.encode_local_reads(&mut encoder)?;
         self.encode_process(&mut encoder)?;
         self.encode_peers(&mut encoder)?;
         self.encode_replicas(&mut encoder)?;
@@ -175,6 +176,31 @@ impl Snapshot {
             ("Replicas whose range has no majority.", self.node.stalled_replica_count);
         encode_gauges(encoder, [("stalled_replicas", help, count.into())])?;
         self.encode_stalled_keys(encoder)
+    }
+
+    fn encode_local_reads(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let Some(status) = &self.node.local_reads else { return Ok(()) };
+        let help = "1 if the node can answer reads locally.";
+        encode_gauges(encoder, [("local_reads", help, status.fallback.is_none().into())])?;
+        let help = "1 for the reason why the node uses quorum reads.";
+        let mut family =
+            encoder.encode_descriptor("read_fallback", help, None, MetricType::Gauge)?;
+        if let Some(reason) = status.fallback {
+            family.encode_family(&[("reason", reason.get_name())])?.encode_gauge(&1)?;
+        }
+        for (name, help, duration_us) in [
+            ("clock_error_seconds", "The bound on the error of the clock.", status.clock_error_us),
+            (
+                "promise_delay_seconds",
+                "How long writes wait for this node's local reads.",
+                Some(status.promise_delay_us),
+            ),
+        ] {
+            let Some(duration_us) = duration_us else { continue };
+            (encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)
+                .encode_gauge(&(duration_us as f64 / 1e6))?;
+        }
+        Ok(())
     }
 
     fn encode_stalled_keys(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {

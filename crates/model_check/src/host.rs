@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::{
     Application, Effects, Environment, Epoch, EpochLog, Frontier, Instance, InstanceId, Lease,
-    LinkState, LogPosition, MemberIndex, MemberSet, Message, Record, Release, Timestamp,
+    LinkState, LogPosition, MemberIndex, MemberSet, Message, ReadProof, Record, Release, Timestamp,
 };
 
 use crate::member::Input;
@@ -40,7 +40,7 @@ pub struct Observation {
     pub executed: Vec<Command>,
     /// The request numbers that had executed when the read was answered, one bit each.
     pub read_result: Option<u8>,
-    /// Whether it is a leader that would answer a new read without a message.
+    /// Whether it would answer a new read without a message.
     pub holds_lease: bool,
 }
 
@@ -76,6 +76,11 @@ pub struct ModelHost {
     pub clock: Timestamp,
     pub links: [LinkState; MEMBER_COUNT],
     pub lease: Option<Lease>,
+    /// The highest promise that the peers may use. A date that has passed is a release whose message needs no link.
+    pub released: Timestamp,
+    pub grants_local_reads: bool,
+    /// Present at the member that reads locally. It is fixed at the arrival of the read.
+    pub read_proof: Option<ReadProof>,
     pub lost_members: MemberSet,
     /// Whether the closing before the epoch, at log position 1, is still unsynced.
     pub has_unsynced_opening: bool,
@@ -101,6 +106,9 @@ impl ModelHost {
             links,
             lost_members: MemberSet::default(),
             lease: None,
+            released: Timestamp(0),
+            grants_local_reads: false,
+            read_proof: None,
             has_unsynced_opening: false,
             outbox,
             synced,
@@ -169,6 +177,14 @@ impl Environment for ModelHost {
 
     fn get_lease(&self) -> Option<Lease> {
         self.lease
+    }
+
+    fn find_read_proof(&self, _arrived_at_us: u64) -> Option<ReadProof> {
+        self.read_proof
+    }
+
+    fn grants_local_reads(&self) -> bool {
+        self.grants_local_reads
     }
 
     fn get_lost_members(&self) -> MemberSet {

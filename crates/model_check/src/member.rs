@@ -4,7 +4,7 @@ use std::hash::Hash;
 
 use epochkv_consensus::{
     BootId, DependencyMessage, DiskTrust, Epoch, Instance, InstanceId, Lease, MemberIndex,
-    MemberSet, Message, Proposal, ProtocolKind, Replica, SwitchMessage, Timestamp,
+    MemberSet, Message, Proposal, ProtocolKind, ReadProof, Replica, SwitchMessage, Timestamp,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -13,7 +13,7 @@ use crate::host::{Command, ModelHost, Observation, TIME_US};
 /// The key of every read.
 pub const READ_KEY_HASH: u64 = 0;
 
-/// What can happen to a member. The first seven come from other members, and the rest from its script.
+/// What can happen to a member. The first nine come from other members, and the rest from its script.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Input {
     Message(Message),
@@ -25,16 +25,30 @@ pub enum Input {
     Ping,
     /// A frame of the leader. Its echo grants a lease that never ends.
     LeaseRequest,
-    /// The answer to [`Input::Ping`] and [`Input::LeaseRequest`].
+    /// The same from a member that reads locally.
+    GrantRequest,
+    /// The answer to each of those three frames.
     Echo,
     /// The sender stamps nothing more at or below this timestamp.
     Promise(Timestamp),
+    /// The same, but the receiver may not execute up to it yet.
+    DatedPromise(Timestamp),
     Write(Command),
     /// Proposes at exactly this timestamp, unless the replica refuses.
     WriteAt(Command, Timestamp),
     Read,
     /// Advances the clock to this timestamp, and promises it.
     AdvanceClock(Timestamp),
+    /// Advances the clock to this timestamp, and sends [`Input::DatedPromise`].
+    DatePromise(Timestamp),
+    /// Lets the peers use the dated promises up to this timestamp.
+    ReleasePromise(Timestamp),
+    /// Makes the member's echoes grants for local reads.
+    GrantLocalReads,
+    /// Sends [`Input::GrantRequest`], and reads locally from now on.
+    RequestGrants,
+    /// Replaces a sealed replica by a copy with the same log.
+    InstallCopy,
     StartSwitch,
     /// Announces a cutover whose lanes end after this delay, if the member can start one.
     StartCutover(u64),
@@ -127,12 +141,26 @@ impl Member {
                 host.links[usize::from(sender)].grant_expiry_us = u64::MAX;
                 host.outbox.push((MemberSet::from_member(sender), Input::Echo));
             }
+            Input::GrantRequest => {
+                host.links[usize::from(sender)].read_grant_expiry_us = u64::MAX;
+                host.outbox.push((MemberSet::from_member(sender), Input::Echo));
+            }
+            Input::DatedPromise(timestamp) => {
+                host.links[usize::from(sender)].dated_promise = timestamp
+            }
             Input::Echo => host.links[usize::from(sender)].echo_us = TIME_US,
-            Input::Promise(timestamp) => host.links[usize::from(sender)].promise = timestamp,
+            Input::Promise(timestamp) => {
+                let link = &mut host.links[usize::from(sender)];
+                (link.promise, link.dated_promise) = (timestamp, link.dated_promise.max(timestamp));
+            }
             Input::Write(_) | Input::Read if !replica.is_voting() => {}
             Input::Write(command) => self.submit_command(command),
             Input::WriteAt(command, timestamp) => {
                 _ = replica.propose_at(build_proposal(command, host.own_index), timestamp, host)
+            }
+            Input::Read if host.read_proof.is_some() => {
+                host.read_proof.iter_mut().for_each(|proof| proof.timestamp = host.released);
+                replica.start_read(0, Some(READ_KEY_HASH), TIME_US + 1, host);
             }
             Input::Read => {
                 replica.start_read(0, Some(READ_KEY_HASH), TIME_US, host);
@@ -141,6 +169,25 @@ impl Member {
             Input::AdvanceClock(timestamp) => {
                 host.clock = host.clock.max(timestamp);
                 host.outbox.push((peers, Input::Promise(host.clock)));
+            }
+            Input::DatePromise(timestamp) => {
+                host.clock = host.clock.max(timestamp);
+                host.outbox.push((peers, Input::DatedPromise(host.clock)));
+            }
+            Input::ReleasePromise(timestamp) => {
+                host.released = timestamp;
+                host.outbox.push((peers, Input::Promise(timestamp)));
+            }
+            Input::GrantLocalReads => host.grants_local_reads = true,
+            Input::RequestGrants => {
+                host.links.iter_mut().for_each(|link| link.grants_local_reads = true);
+                host.read_proof = Some(ReadProof { timestamp: Timestamp(0), granted_after_us: 0 });
+                host.outbox.push((peers, Input::GrantRequest));
+            }
+            Input::InstallCopy if replica.is_voting() => {}
+            Input::InstallCopy => {
+                let log = host.observation.log.clone();
+                *replica = Replica::new(log, Some(host.own_index), replica.get_trust(), 0);
             }
             Input::StartSwitch => replica.start_switch(BootId(host.boot_count), host),
             Input::AnticipateSeal(sealer) => replica.anticipate_seal(sealer, host),
@@ -205,7 +252,8 @@ impl Member {
 
     /// Returns whether the replica would answer a read that arrives after every echo.
     fn can_read_from_lease(&self) -> bool {
-        self.host.lease.is_some() && self.replica.takes_requests() && {
+        let has_grants = self.host.lease.is_some() || self.host.read_proof.is_some();
+        has_grants && self.replica.takes_requests() && {
             let Self { mut replica, mut host, .. } = self.clone();
             replica.start_read(0, Some(READ_KEY_HASH), TIME_US + 1, &mut host);
             replica.poll(&mut host);
@@ -234,7 +282,11 @@ impl Member {
         }
         host.boot_count += 1;
         let trust = trust.max(self.replica.get_trust());
-        self.replica = Replica::new(host.observation.log.clone(), Some(host.own_index), trust, 0);
+        // The new boot knows no grant, and waits as long as any lasts.
+        host.links.iter_mut().for_each(|link| link.read_grant_expiry_us = 0);
+        let (log, expiry_us) =
+            (host.observation.log.clone(), u64::MAX * u64::from(host.grants_local_reads));
+        self.replica = Replica::new(log, Some(host.own_index), trust, expiry_us);
     }
 }
 

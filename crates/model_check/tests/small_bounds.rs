@@ -77,3 +77,8 @@ fn closings_keep_every_command_that_stream_votes_have_committed() {
 fn equal_and_refused_timestamps_keep_one_order() {
     assert_bounds_hold(&["exact-equal", "exact-ahead", "exact-promised", "exact-read"]);
 }
+
+#[test]
+fn local_reads_observe_every_executed_write_and_precede_every_closing() {
+    assert_bounds_hold(&["local-read-dated", "local-read-released", "local-read-seal"]);
+}

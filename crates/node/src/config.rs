@@ -19,11 +19,15 @@ pub struct NodeConfig {
     pub supported_version: ClusterVersion,
 }
 
-/// How a Multi-Paxos leader confirms a read.
+/// How a replica confirms a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ReadMode {
-    /// From its lease and a second clock. A read can be stale if both clocks stop, or run 25% slower than a member's.
+    /// Locally at every replica in timestamp order, from a bound on the clocks' error. A read can be stale if that is wrong.
+    /// It takes a read from a majority round trip to a few milliseconds, and makes every write wait for the longest one-way
+    /// delay. Turn it on where reads dominate and the hosts run chrony or ClockBound. See `journal/local-reads.md`.
+    BoundedClock,
+    /// At a Multi-Paxos leader, from its lease and a second clock. A read can be stale if both clocks stop, or run 25% slower than a member's.
     Lease,
     /// With a majority round trip, which assumes nothing about clocks.
     Quorum,
@@ -33,8 +37,10 @@ pub enum ReadMode {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// How a Multi-Paxos leader confirms a read.
+    /// How a replica confirms a read.
     pub reads: ReadMode,
+    /// The operator's bound on the error of the wall clock, in place of the time service's.
+    pub max_clock_error_us: Option<u64>,
     /// The time after which a request is answered as refused or unknown.
     pub request_timeout_ms: u64,
     /// The time between frames to an idle peer.
@@ -89,6 +95,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             reads: ReadMode::Quorum,
+            max_clock_error_us: None,
             request_timeout_ms: 4_000,
             heartbeat_interval_ms: 200,
             failure_timeout_ms: DEFAULT_FAILURE_TIMEOUT_MS,

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::backoff::Backoff;
 use crate::clock::durations::Durations;
+use crate::clock::second_clock::MAX_GRANT_DURATION_US;
 use crate::clock::stamp_history::{HistoryGap, StampHistory, add_abandoned_times};
 use crate::clock::wall_clock::AbandonedTimes;
 use crate::clock::wall_clock::WallClock;
@@ -24,7 +25,7 @@ use crate::network::{Links, TransactionBuffers};
 use crate::outbox::Outbox;
 use crate::overlay::{MAX_HOP_COUNT, Overlay};
 use crate::proposal_streams::ProposalStreams;
-use crate::{NodeConfig, ReadMode, Settings, Time};
+use crate::{LocalReadStatus, NodeConfig, ReadFallback, ReadMode, Settings, Time};
 
 /// The time after which messages take another path. It is no divisor of the intervals at which they are repeated.
 const ROTATION_INTERVAL_US: u64 = 1_300_000;
@@ -70,6 +71,8 @@ pub(crate) struct NodeContext {
     is_leaving: bool,
     is_slow: bool,
     is_stalling: bool,
+    /// The log position whose sync makes this boot's `grants_local_reads` durable.
+    grant_record_position: Option<LogPosition>,
     counters: BTreeMap<&'static str, u64>,
 }
 
@@ -222,6 +225,23 @@ impl NodeContext {
         self.config.settings.reads == ReadMode::Lease && self.config.info.has_host()
     }
 
+    /// Returns whether the node has `reads = "bounded-clock"`, whatever the state of its clock.
+    pub fn has_local_reads(&self) -> bool {
+        self.config.settings.reads == ReadMode::BoundedClock
+    }
+
+    /// See [`epochkv_consensus::Environment::grants_local_reads`].
+    pub fn grants_local_reads(&self) -> bool {
+        self.has_local_reads() || self.metadata.extension.grants_local_reads
+    }
+
+    pub fn find_local_read_status(&self) -> Option<LocalReadStatus> {
+        let status =
+            self.has_local_reads().then(|| self.links.get_local_read_status(self.get_time_us()))?;
+        let missing_host = (!self.config.info.has_host()).then_some(ReadFallback::NoHost);
+        Some(LocalReadStatus { fallback: missing_host.or(status.fallback), ..status })
+    }
+
     /// Returns whether an operator has fenced `node`.
     pub fn is_lost(&self, node: NodeId) -> bool {
         self.metadata.lost_nodes.contains(&node)
@@ -267,13 +287,14 @@ impl NodeContext {
 /// The changes.
 impl NodeContext {
     pub fn new(
-        config: NodeConfig,
+        mut config: NodeConfig,
         boot: BootId,
         now: Time,
         metadata: Metadata,
         log: LogBuffer,
     ) -> Self {
         let now = Time { monotonic_us: now.monotonic_us.max(1), ..now };
+        config.settings.policy.has_local_reads = config.settings.reads == ReadMode::BoundedClock;
         Self {
             links: Links::new(config.info.id, boot, &config.settings),
             streams: ProposalStreams::new(config.info.id, boot),
@@ -298,6 +319,7 @@ impl NodeContext {
             is_leaving: false,
             is_slow: false,
             is_stalling: false,
+            grant_record_position: None,
             counters: BTreeMap::new(),
         }
     }
@@ -499,7 +521,34 @@ impl NodeContext {
         self.wall_clock.expired_times.insert_interval(times);
     }
 
+    /// Runs at each tick. Local reads start once a later boot would honour their grants, whatever its settings.
+    pub fn update_local_reads(&mut self) {
+        let now_us = self.get_time_us();
+        if !self.has_local_reads() {
+            if self.grants_local_reads() && now_us > self.booted_at_us + MAX_GRANT_DURATION_US {
+                self.update_metadata(|metadata| metadata.extension.grants_local_reads = false);
+            }
+            return;
+        }
+        if self.grant_record_position.is_none() && self.get_cluster_version() >= ClusterVersion::V5
+        {
+            self.update_metadata(|metadata| metadata.extension.grants_local_reads = true);
+            self.grant_record_position = Some(self.log.get_appended_position());
+        }
+        if self
+            .grant_record_position
+            .is_some_and(|position| position <= self.log.get_synced_position())
+        {
+            self.links.start_local_reads();
+            self.links.update_local_reads(self.streams.measure_delays(&self.links), now_us);
+        }
+    }
+
     pub fn select_second_clock(&mut self) {
+        // Nothing shows that a node without a `host` does not freeze together with the other one.
+        if !self.config.info.has_host() {
+            return;
+        }
         self.links.select_second_clock(
             &self.config.info,
             self.overlay.get_neighbors(),

@@ -71,6 +71,7 @@ mod watches;
 pub use admission::{Cycle, FairQueue, Intake};
 pub use api::*;
 pub use batch::{Batch, Outputs, SyncedBatch};
+pub use clock::bounded_clock::{ClockBound, ClockInterval, MAX_CLOCK_ERROR_US};
 pub use clock::second_clock::SIMULATED_HOST_PREFIX;
 pub use cluster_choice::{check_first_installation, check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
@@ -79,8 +80,8 @@ pub use durability::{
     SalvageStep, SalvagedRange, SnapshotWorker, Storage, run_salvage, salvage_directories,
 };
 pub use epochkv_api::{
-    DuplicateProcess, NodeStatus, PeerStatus, Refusal, ReplicaState, ReplicaStatus, StateDigest,
-    WatchTarget,
+    DuplicateProcess, LocalReadStatus, NodeStatus, PeerStatus, ReadFallback, Refusal, ReplicaState,
+    ReplicaStatus, StateDigest, WatchTarget,
 };
 pub use epochkv_control::ClusterVersion;
 pub use execution::Parallelism;

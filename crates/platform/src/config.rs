@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use epochkv_consensus::NodeId;
 use epochkv_control::NodeInfo;
-use epochkv_node::{NodeConfig, Settings};
+use epochkv_node::{MAX_CLOCK_ERROR_US, NodeConfig, ReadMode, Settings};
 use serde::{Deserialize, Serialize};
 
 pub use crate::node_identity::NodeIdentity;
@@ -50,7 +50,8 @@ pub struct ServerConfig {
     pub id: NodeId,
     /// A range's replicas are spread over regions.
     pub region: String,
-    /// The physical machine. Only nodes with different labels, on different kernels, confirm each other's lease reads.
+    /// The physical machine. Only nodes with different labels, on different kernels, confirm each other's lease reads
+    /// and local reads.
     pub host: Option<String>,
     /// Holds the write-ahead log and the snapshots.
     pub data_directory: PathBuf,
@@ -221,6 +222,10 @@ pub struct RuntimeSettings {
     pub min_free_disk_bytes: u64,
     /// The longest time between SIGTERM and the exit.
     pub shutdown_timeout_ms: u64,
+    /// ClockBound's shared memory, for `reads = "bounded-clock"`.
+    pub clockbound_file: PathBuf,
+    /// The command port of this machine's chronyd, which gives the bound while ClockBound does not.
+    pub chrony_address: SocketAddr,
     /// For tests: the node starts and ends its core, executor and transport threads at this interval, whatever its load and cores.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub thread_toggle_ms: Option<NonZeroU32>,
@@ -237,6 +242,8 @@ impl Default for RuntimeSettings {
             max_send_buffer_bytes: 128 << 20,
             min_free_disk_bytes: 1 << 30,
             shutdown_timeout_ms: 15_000,
+            clockbound_file: clock_bound::SHM_DEFAULT_PATH.into(),
+            chrony_address: ([127, 0, 0, 1], 323).into(),
             thread_toggle_ms: None,
         }
     }
@@ -255,7 +262,9 @@ impl ServerConfig {
             [&mut files.ca_file, &mut files.certificate_file, &mut files.key_file]
         });
         let paths = tls_paths.chain(&mut config.token_file).chain(&mut config.marker_directory);
-        for relative_path in paths.chain([&mut config.data_directory]) {
+        for relative_path in
+            paths.chain([&mut config.data_directory, &mut config.runtime.clockbound_file])
+        {
             *relative_path = path.parent().unwrap_or(path).join(&relative_path);
         }
         Ok(config)
@@ -271,6 +280,7 @@ impl ServerConfig {
         config.check_names()?;
         config.check_addresses()?;
         config.check_numbers()?;
+        config.check_local_reads()?;
         Ok(config)
     }
 
@@ -388,6 +398,18 @@ impl ServerConfig {
         self.seeds.iter().try_for_each(|seed| check_host_and_port("seeds.address", &seed.address))
     }
 
+    fn check_local_reads(&self) -> Result<(), ConfigError> {
+        let (address, settings) = (self.runtime.chrony_address, &self.settings);
+        check_field(address.ip().is_loopback(), "runtime.chrony_address", || {
+            format!("{address} must be a loopback address: chronyd measures only its own machine")
+        })?;
+        let is_consistent =
+            settings.reads != ReadMode::BoundedClock || settings.policy.allows_timestamp_order;
+        check_field(is_consistent, "settings.policy.allows_timestamp_order", || {
+            "must be true with reads = \"bounded-clock\"".to_owned()
+        })
+    }
+
     fn check_numbers(&self) -> Result<(), ConfigError> {
         let Self { limits, runtime, settings, .. } = self;
         let max_count = u64::from(u32::MAX);
@@ -421,6 +443,12 @@ impl ServerConfig {
                 max_count,
             ),
             ("settings.max_pending_requests", settings.max_pending_requests as u64, 1, max_count),
+            (
+                "settings.max_clock_error_us",
+                settings.max_clock_error_us.unwrap_or(1),
+                1,
+                MAX_CLOCK_ERROR_US,
+            ),
             ("settings.overlay_width", settings.overlay_width as u64, 1, max_count),
             ("settings.max_range_backlog", settings.max_range_backlog as u64, 1, max_count),
             (

@@ -9,7 +9,9 @@ mod interface;
 pub mod machine;
 mod node_identity;
 pub mod security;
+mod time_service;
 
 pub use faults::{FaultInjector, FaultRules};
 pub use interface::{Interface, Limits};
 pub use security::{AccessError, Authenticator, Role};
+pub use time_service::TimeService;

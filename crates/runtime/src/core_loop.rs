@@ -13,7 +13,7 @@ use epochkv_consensus::LogPosition;
 use epochkv_kv::{Operation, prefetch_value};
 use epochkv_node::{FrameError, Job, Node, Outputs, Request, SyncedBatch};
 use epochkv_platform::clock::{get_monotonic_us, get_time, take_thread_cpu_us};
-use epochkv_platform::machine;
+use epochkv_platform::{TimeService, machine};
 
 use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
@@ -63,6 +63,7 @@ pub struct CoreLoop {
     pub memory_monitor: MemoryMonitor,
     pub memory_prefaulter: MemoryPrefaulter,
     pub memory_purger: MemoryPurger,
+    pub time_service: Option<TimeService>,
 }
 
 impl CoreLoop {
@@ -280,15 +281,24 @@ impl CoreLoop {
             let send_reply = call(&mut self.node);
             call_replies.push_back((self.node.request_sync(), send_reply));
         }
+        let has_queued_requests = measurements.queue_length > 0;
+        drop(requests);
+        self.read_clocks();
+        Ok(has_queued_requests && self.node.get_intake().request_count > 0)
+    }
+
+    fn read_clocks(&mut self) {
         self.node.set_time(get_time());
-        Ok(measurements.queue_length > 0 && self.node.get_intake().request_count > 0)
+        if let Some(service) = &mut self.time_service {
+            self.node.set_clock_bound(service.read_bound());
+        }
     }
 
     /// Gives the node the time, and the frames that are due. After an error the process must exit without another flush.
     fn deliver_frames(&mut self) -> Result<(), ServerError> {
         // The clock is read after the frames have arrived. An earlier reading would shorten the grants that they renew.
         let Inbox { frames, duplicates, .. } = self.sockets.take_inbox();
-        self.node.set_time(get_time());
+        self.read_clocks();
         if let Some(duplicates) = duplicates {
             self.node.set_duplicate_processes(duplicates);
         }

@@ -117,6 +117,8 @@ pub fn start_runtime(
         disk_monitor: DiskMonitor::new(config.data_directory.clone(), settings.min_free_disk_bytes),
         memory_prefaulter: MemoryPrefaulter::new(config.settings.get_buffer_budget_bytes() / 2),
         memory_purger: MemoryPurger::new(tokio::runtime::Handle::current()),
+        time_service: epochkv_platform::TimeService::start(config)
+            .map_err(|cause| ServerError::System { action: "start to poll chronyd", cause })?,
     };
     let worker_handle = handle.clone();
     let (_, worker_failure) = spawn_thread("snapshots", move || {

@@ -4,6 +4,7 @@
 //! them. A family keeps the seed's cluster and network, and replaces its faults and a few limits.
 
 mod capacity;
+mod local_reads;
 mod syncs_and_leases;
 mod transactions;
 mod watches;
@@ -55,6 +56,12 @@ pub enum Family {
     Capacity,
     /// Watchers in the scenarios of other families.
     Watches,
+    /// Local reads with clocks at both ends of their bounds, while epochs close without the reader.
+    LocalReads,
+    /// The same with transactions over several ranges.
+    LocalReadTransactions,
+    /// Local reads in the scenarios of other families.
+    LocalReadFaults,
 }
 
 impl Scenario {
@@ -83,6 +90,9 @@ impl Scenario {
             Family::TransactionRecovery => Self::draw_transaction_recovery(seed, random),
             Family::Capacity => Self::draw_replicated(seed).with_full_nodes(random),
             Family::Watches => Self::draw_watches(seed, random),
+            Family::LocalReads => Self::draw_local_reads(seed, random),
+            Family::LocalReadTransactions => Self::draw_local_read_transactions(seed, random),
+            Family::LocalReadFaults => Self::draw_local_reads_in_family(seed, random),
             Family::Holds => Self::draw_holds(seed, random),
             Family::TransactionOrder => Self::draw_transaction_order(seed, random),
         }

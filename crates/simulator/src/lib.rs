@@ -44,6 +44,7 @@ mod scenario;
 mod script;
 mod simulation;
 mod snapshots;
+mod time_service;
 mod transactions;
 mod upgrade;
 mod votes;

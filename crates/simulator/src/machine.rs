@@ -39,6 +39,7 @@ pub(crate) struct Machine {
     /// Whether the node is a container, which has a host name of its own and shares the host's kernel.
     pub is_container: bool,
     pub clock: Clock,
+    pub time_service: crate::time_service::TimeService,
     pub disk: Disk,
     pub process: Option<Process>,
     /// The state that the operator last asked for; `None` until the node is added.
@@ -106,6 +107,7 @@ impl Machine {
             host,
             is_container,
             clock: Clock::new(rate_ppm, wall_offset_ms),
+            time_service: Default::default(),
             disk: Disk::default(),
             process: None,
             state: (index < scenario.initial_node_count).then_some(NodeState::Active),

@@ -188,6 +188,9 @@ impl Simulation {
         };
         let time = machine.clock.read_time(now_us);
         process.node.set_time(time);
+        let bound = (machine.config.settings.max_clock_error_us)
+            .map(|error_us| machine.time_service.read_bound(error_us, now_us, &mut self.random));
+        bound.into_iter().for_each(|bound| process.node.set_clock_bound(bound));
         process.node.add_processor_time(cost_us);
         if let Err(error) =
             inputs.into_iter().try_for_each(|input| process.handle_input(input, time))
@@ -197,6 +200,7 @@ impl Simulation {
                 format!("node {}: {error}", get_node_id(index)),
             ));
         }
+        bound.into_iter().for_each(|bound| process.node.set_clock_bound(bound));
         if process.has_refused_version {
             process.has_unflushed_inputs = true;
             return self.handle_version_refusal(index);

@@ -3,6 +3,9 @@
 //! A command is *stable* once every proposer has promised to stamp nothing at or below its timestamp: the local lanes then
 //! hold all of its predecessors. It executes when it is stable, a majority holds it, and the earlier commands on its key
 //! have executed. Clocks affect only how long that takes.
+//!
+//! A proposer that reads locally dates its promises. A dated promise shows at once which commands have arrived, but makes
+//! them stable only after its date.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry as MapEntry;
@@ -27,6 +30,8 @@ pub(crate) struct TimestampOrder {
     own_index: MemberIndex,
     /// The lowest promise of all proposers.
     stable_timestamp: Timestamp,
+    /// The lowest dated promise of all proposers. The lanes hold every instance up to it.
+    arrived_timestamp: Timestamp,
     /// The instances at or below `stable_timestamp`.
     stable: Frontier,
     /// The timestamp of each lane's first instance above `stable`. Most polls find none due, and read no entry.
@@ -51,6 +56,7 @@ impl TimestampOrder {
             proposers,
             own_index,
             stable_timestamp: Timestamp(0),
+            arrived_timestamp: Timestamp(0),
             stable,
             next_timestamps,
             pending,
@@ -101,10 +107,16 @@ impl TimestampOrder {
         // The promise of a member that is sealed, or whose messages have a gap, says nothing about this epoch.
         if context.votes.connected.contains_all(self.proposers) && !self.is_paused {
             let promises = self.proposers.iter().map(|member| match member == self.own_index {
-                true => context.host.get_clock(),
-                false => context.host.get_link(member).promise,
+                true => [context.host.get_clock(); 2],
+                false => {
+                    let link = context.host.get_link(member);
+                    [link.promise, link.dated_promise]
+                }
             });
-            self.stable_timestamp = self.stable_timestamp.max(promises.min().unwrap_or_default());
+            let lowest = promises.reduce(|left, right| [0, 1].map(|i| left[i].min(right[i])));
+            let [promise, dated_promise] = lowest.unwrap_or_default();
+            self.stable_timestamp = self.stable_timestamp.max(promise);
+            self.arrived_timestamp = self.arrived_timestamp.max(dated_promise);
         }
         while let Some((timestamp, lane)) = self.find_next_stable() {
             let offset = self.stable[lane].saturating_sub(self.committed[lane]) as usize;
@@ -130,6 +142,21 @@ impl TimestampOrder {
             .zip(0..)
             .filter_map(|(timestamp, lane)| Some(((*timestamp)?, lane)));
         candidates.min().filter(|&(timestamp, _)| timestamp <= self.stable_timestamp)
+    }
+
+    /// Returns the last unstable instance up to `timestamp` on the key, or on any key for `None`.
+    fn find_unstable(&self, timestamp: Timestamp, key_hash: Option<u64>) -> Option<InstanceId> {
+        let find_in_lane = |lane: MemberIndex| {
+            let offset = self.stable[lane].saturating_sub(self.committed[lane]) as usize;
+            let unstable =
+                self.pending[usize::from(lane)].range(offset..).zip(self.stable[lane] + 1..);
+            unstable
+                .take_while(|(entry, _)| entry.0 <= timestamp)
+                .filter(|(entry, _)| key_hash.is_none_or(|key_hash| entry.1 == key_hash))
+                .map(|(entry, index)| (entry.0, InstanceId { lane, index }))
+                .last()
+        };
+        self.proposers.iter().filter_map(find_in_lane).max().map(|(_, id)| id)
     }
 
     /// Returns a timestamp at or above that of every write that had executed anywhere when the read arrived.
@@ -160,9 +187,9 @@ impl Protocol for TimestampOrder {
     ) -> Status {
         let timestamp = instance.get_timestamp();
         assert!(
-            timestamp > self.stable_timestamp,
+            timestamp > self.arrived_timestamp,
             "{id:?} at {timestamp} breaks promise {}",
-            self.stable_timestamp
+            self.arrived_timestamp
         );
         self.next_timestamps[usize::from(id.lane)].get_or_insert(timestamp);
         self.pending[usize::from(id.lane)].push_back((timestamp, instance.proposal.key_hash));
@@ -176,6 +203,10 @@ impl Protocol for TimestampOrder {
 
     fn find_overtaken(&self) -> Option<InstanceId> {
         self.blocked.values().filter_map(|queue| queue.last()).max().map(|&(_, id)| id)
+    }
+
+    fn is_unstable(&self, id: InstanceId) -> bool {
+        !self.stable.covers(id)
     }
 
     fn set_paused(&mut self, is_paused: bool) {
@@ -196,7 +227,7 @@ impl Protocol for TimestampOrder {
     }
 
     fn knows_position(&self, position: &ReadPosition, log: &EpochLog) -> bool {
-        self.get_read_timestamp(position, log) <= self.stable_timestamp
+        self.get_read_timestamp(position, log) <= self.arrived_timestamp
     }
 
     fn find_read_blocker(
@@ -205,6 +236,11 @@ impl Protocol for TimestampOrder {
         key_hash: Option<u64>,
         log: &EpochLog,
     ) -> Option<InstanceId> {
+        if self.arrived_timestamp > self.stable_timestamp
+            && let Some(id) = self.find_unstable(self.get_read_timestamp(position, log), key_hash)
+        {
+            return Some(id);
+        }
         let find_in_queue = |queue: &KeyQueue| {
             let read_timestamp = self.get_read_timestamp(position, log);
             let count = queue.partition_point(|&(timestamp, _)| timestamp <= read_timestamp);

@@ -3,6 +3,9 @@
 //! Members send their votes and their seal notice to every member, in order with the echo of the link. So once a majority
 //! has echoed a time after a read's arrival, the epoch was unsealed then, and the votes known here cover every write that
 //! had executed. A Multi-Paxos leader knows those writes itself, and needs only its lease.
+//!
+//! A *local read* in timestamp order needs no round trip. Its [`crate::ReadProof`] bounds the timestamps that can have
+//! executed elsewhere, and shows that a majority's grants were unexpired. Without one, the echoes still confirm the read.
 
 use std::collections::VecDeque;
 
@@ -11,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::votes::get_quorum_value;
 use crate::capacity::ReleaseCapacity;
 use crate::protocol::{Context, Protocol, ReadPosition};
-use crate::{InstanceId, MemberIndex, ProtocolKind, Release};
+use crate::{Frontier, InstanceId, MemberIndex, ProtocolKind, Release, may_use_streams};
 
 #[derive(Clone, Copy, Debug)]
 struct Read {
@@ -21,6 +24,8 @@ struct Read {
     position: ReadPosition,
     /// Whether it also waits until no executed instance has overtaken another.
     is_point: bool,
+    /// Whether it is a point that waits for a stable instance.
+    needs_pause: bool,
 }
 
 /// The unanswered reads of one voter.
@@ -70,6 +75,7 @@ impl Reads {
             arrived_at_us,
             position,
             is_point: false,
+            needs_pause: false,
         });
     }
 
@@ -93,7 +99,7 @@ impl Reads {
             for id in executed {
                 for read in self.blocked.remove(id).into_iter().flatten() {
                     self.blocked_count -= 1;
-                    self.blocked_point_count -= usize::from(read.is_point);
+                    self.blocked_point_count -= usize::from(read.needs_pause);
                     self.finish_or_block(read, release, protocol, context);
                 }
             }
@@ -101,18 +107,33 @@ impl Reads {
         if let Some(arrived_at_us) = self.unconfirmed_since_us {
             self.confirm_reads(arrived_at_us, context);
         }
-        while self.confirmed_count > 0 {
-            let end = context.log.get_end();
-            let is_known = |read: &mut Read| {
-                end.covers_all(&read.position.frontier)
-                    && protocol.knows_position(&read.position, context.log)
-            };
-            let Some(read) = self.queue.pop_front_if(is_known) else { break };
-            self.confirmed_count -= 1;
+        while let Some(read) = self.take_known_read(protocol, context) {
             self.finish_or_block(read, release, protocol, context);
         }
         self.queue.release_capacity();
         self.blocked.release_capacity();
+    }
+
+    /// Removes the first read, if it is confirmed and the lanes hold every instance that it must observe.
+    fn take_known_read(&mut self, protocol: &dyn Protocol, context: &mut Context) -> Option<Read> {
+        let read = self.queue.front()?;
+        let is_known = |position: &ReadPosition| {
+            context.log.get_end().covers_all(&position.frontier)
+                && protocol.knows_position(position, context.log)
+        };
+        let local_position = find_local_position(read, context).filter(is_known);
+        let position = local_position.or_else(|| {
+            Some(read.position).filter(|_| self.confirmed_count > 0).filter(is_known)
+        })?;
+        if local_position.is_some() {
+            context.host.count_event("local_read");
+        }
+        let read = self.queue.pop_front()?;
+        match self.confirmed_count {
+            0 => self.unconfirmed_since_us = self.queue.front().map(|read| read.arrived_at_us),
+            _ => self.confirmed_count -= 1,
+        }
+        Some(Read { position, ..read })
     }
 
     fn confirm_reads(&mut self, first_arrival_us: u64, context: &Context) {
@@ -159,11 +180,25 @@ impl Reads {
         let blocker = protocol.find_read_blocker(&read.position, read.key_hash, context.log);
         match blocker.or_else(|| read.is_point.then(|| protocol.find_overtaken())?) {
             Some(id) => {
-                self.blocked.entry(id).or_default().push(read);
+                let needs_pause = read.is_point && !protocol.is_unstable(id);
+                self.blocked.entry(id).or_default().push(Read { needs_pause, ..read });
                 self.blocked_count += 1;
-                self.blocked_point_count += usize::from(read.is_point);
+                self.blocked_point_count += usize::from(needs_pause);
             }
             None => context.host.finish_read(read.request_number, release),
         }
     }
+}
+
+/// Returns the position of `read` as a local read, once it has a proof that a majority confirms.
+fn find_local_position(read: &Read, context: &Context) -> Option<ReadPosition> {
+    let Context { log, votes, host } = context;
+    let proof = host.find_read_proof(read.arrived_at_us)?;
+    let grantors = votes.peers.intersect(votes.connected).iter();
+    let confirming = grantors
+        .filter(|&member| host.get_link(member).confirms_local_read(read.arrived_at_us, &proof));
+    let is_confirmed = 1 + confirming.count() >= votes.quorum_size;
+    let clock = proof.timestamp.min(read.position.clock);
+    (is_confirmed && may_use_streams(log.get_epoch()))
+        .then_some(ReadPosition { frontier: Frontier::default(), clock })
 }

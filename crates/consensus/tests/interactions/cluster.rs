@@ -160,8 +160,12 @@ impl Cluster {
         self.deliver_messages(sender, receiver);
         let promise = self.members[usize::from(sender)].1.clock;
         self.run_step(receiver, |_, host| {
-            host.links[usize::from(sender)] =
-                LinkState { echo_us: host.time_us, promise, grant_expiry_us: 0 };
+            host.links[usize::from(sender)] = LinkState {
+                echo_us: host.time_us,
+                promise,
+                dated_promise: promise,
+                ..LinkState::default()
+            };
         });
     }
 

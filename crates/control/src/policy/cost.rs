@@ -15,6 +15,15 @@ const PROMISE_DELAY_MS: f32 = 2.0;
 /// A gain of this share of the cost is too large for the noise of the demand estimate.
 const DECISIVE_GAIN_SHARE: f32 = 0.3;
 
+/// What the promise delay of local reads adds to the longest one-way delay, for the time between frames and a cycle.
+const PROMISE_MARGIN_US: u64 = 15_000;
+const MAX_PROMISE_DELAY_US: u64 = 250_000;
+
+/// Returns how long a node with local reads delays its promises, if `max_round_trip_us` is the longest between members.
+pub fn compute_promise_delay_us(max_round_trip_us: u64) -> u64 {
+    (max_round_trip_us / 2 + PROMISE_MARGIN_US).min(MAX_PROMISE_DELAY_US)
+}
+
 /// The inputs of a prediction.
 #[derive(Clone)]
 pub(super) struct CostModel {
@@ -25,6 +34,7 @@ pub(super) struct CostModel {
     /// The weight of the slowest tenth in the cost. The mean has the rest.
     pub tail_weight: f32,
     pub has_lease_reads: bool,
+    pub has_local_reads: bool,
     pub timestamp_surcharge_percent: f32,
     /// It applies only if every named member proposes: otherwise some member is slow, and the risk of a stall is real.
     pub timestamp_credit_percent: f32,
@@ -125,8 +135,35 @@ impl CostModel {
             }
             ProtocolKind::Dependency => self.predict_dependency_order(network, origin),
             ProtocolKind::Timestamp { proposers } => {
-                predict_timestamp_order(proposers, network, origin)
+                let prediction = predict_timestamp_order(proposers, network, origin);
+                match self.has_local_reads && proposers == self.named {
+                    true => self.predict_local_reads(prediction.write, network, origin),
+                    false => prediction,
+                }
             }
+        }
+    }
+
+    /// A `write` also waits for the promise delay. A read waits only for what that delay does not cover: the farthest
+    /// member's promise, and the commit of a conflicting write.
+    fn predict_local_reads(
+        &self,
+        write: Latency,
+        network: &Network,
+        origin: MemberIndex,
+    ) -> Prediction {
+        let longest_us = (network.get_max_round_trip_ms(self.named) * 1e3) as u64;
+        let delay_ms = compute_promise_delay_us(longest_us) as f32 / 1e3;
+        let delays_ms = self.named.iter().map(|member| network.get_one_way_ms(member, origin));
+        Prediction {
+            write: Latency {
+                alone_ms: write.alone_ms.max(delay_ms),
+                conflicting_ms: write.conflicting_ms.max(delay_ms),
+            },
+            read: Latency {
+                alone_ms: (delays_ms.fold(0.0, f32::max) - delay_ms).max(0.0),
+                conflicting_ms: (write.conflicting_ms - delay_ms).max(0.0),
+            },
         }
     }
 

@@ -19,6 +19,7 @@ use epochkv_consensus::{Cause, Epoch, MemberIndex, Pin, PinnedProtocol, Protocol
 use self::candidates::{get_active_pin, list_candidates};
 use self::conflicts::ConflictDetector;
 use self::cost::CostModel;
+pub use self::cost::compute_promise_delay_us;
 use self::damping::Damping;
 use self::demand::{Demand, DemandEstimator};
 pub use self::network::RoundTrips;
@@ -274,6 +275,8 @@ impl RangePolicy {
             let has_few_conflicts =
                 100.0 * model.demand.conflict_share < settings.escape_conflict_percent / 3.0;
             (has_few_conflicts || !pin.is_some_and(is_escapable), "return to the pin")
+        } else if settings.has_local_reads {
+            (true, "local reads need timestamp order")
         } else {
             (true, "protocol permitted only by a pin")
         };
@@ -335,6 +338,7 @@ impl RangePolicy {
             named,
             demand,
             tail_weight: 0.5,
+            has_local_reads: settings.has_local_reads,
             has_lease_reads,
             timestamp_surcharge_percent: settings.timestamp_surcharge_percent,
             timestamp_credit_percent: contention_risk * CONTENTION_CREDIT_PERCENT,

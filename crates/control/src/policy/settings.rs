@@ -1,5 +1,6 @@
 //! The tunable parameters of the policy.
 
+use epochkv_consensus::{Epoch, ProtocolKind, RangeId};
 use serde::{Deserialize, Serialize};
 
 /// The parameters of protocol selection and of splitting by load.
@@ -29,6 +30,20 @@ pub struct PolicySettings {
     pub min_dwell_ms: u32,
     /// The write rate above which a range is split by load. 0 turns that off.
     pub split_writes_per_s: u32,
+    /// Whether the node has `reads = "bounded-clock"`. Ranges without a pin then stay in timestamp order, which alone reads
+    /// locally. The state of the clocks plays no part, so the loss of a bound causes no switch.
+    #[serde(skip)]
+    pub has_local_reads: bool,
+}
+
+impl PolicySettings {
+    /// Returns whether `epoch` must switch before it can read locally, also without requests.
+    pub fn needs_timestamp_order(&self, epoch: &Epoch) -> bool {
+        self.has_local_reads
+            && epoch.range != RangeId::CONFIGURATION
+            && epoch.pin.is_none()
+            && !matches!(epoch.protocol, ProtocolKind::Timestamp { .. })
+    }
 }
 
 impl Default for PolicySettings {
@@ -43,6 +58,7 @@ impl Default for PolicySettings {
             escape_conflict_percent: 3.0,
             min_dwell_ms: 5_000,
             split_writes_per_s: 5_000,
+            has_local_reads: false,
         }
     }
 }

@@ -6,6 +6,7 @@ mod damaged_files;
 mod directories;
 mod disks;
 mod leaders;
+mod local_reads;
 mod membership;
 mod partitions;
 mod quorums;

@@ -58,6 +58,7 @@ pub fn list_problems(
         (ProblemKind::ConnectionLimit, describe_connection_limit(history)),
         (ProblemKind::FencedKeys, describe_fenced_keys(status)),
         (ProblemKind::NoHost, describe_missing_host(status)),
+        (ProblemKind::NoLocalReads, describe_read_fallback(status)),
     ];
     let id = status.info.id;
     let own_problems = own_symptoms.into_iter().filter_map(|(kind, symptom)| {
@@ -265,6 +266,11 @@ fn describe_connection_limit(history: &History) -> Option<String> {
     (count > 0).then(|| {
         format!("has recently had {} above max_connections", format_count(count, "connection"))
     })
+}
+
+fn describe_read_fallback(status: &NodeStatus) -> Option<String> {
+    let reason = status.local_reads.as_ref()?.fallback.filter(|_| !status.peers.is_empty())?;
+    Some(format!("uses quorum reads, because {}", reason.get_description()))
 }
 
 /// A node without peers is its own majority.

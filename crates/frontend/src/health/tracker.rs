@@ -53,8 +53,8 @@ impl ProblemTracker {
 impl Entry {
     fn log_if_due(&mut self, now: Instant) {
         use ProblemKind::{
-            NoMajority, OneWayPartition, Overloaded, Partition, SlowLink, UnverifiedDisks,
-            WrongClock,
+            NoLocalReads, NoMajority, OneWayPartition, Overloaded, Partition, SlowLink,
+            UnverifiedDisks, WrongClock,
         };
         let Problem { kind, nodes, message } = &self.problem;
         let due_at = match (self.logged_at, kind) {
@@ -62,8 +62,8 @@ impl Entry {
             (Some(at), _) => at + REMINDER_INTERVAL,
             (
                 None,
-                NoMajority | OneWayPartition | Overloaded | Partition | SlowLink | UnverifiedDisks
-                | WrongClock,
+                NoLocalReads | NoMajority | OneWayPartition | Overloaded | Partition | SlowLink
+                | UnverifiedDisks | WrongClock,
             ) => self.found_at + TRANSIENT_DURATION,
             (None, _) => now,
         };

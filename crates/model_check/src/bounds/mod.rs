@@ -2,6 +2,7 @@
 
 mod cutover;
 mod exact_timestamps;
+mod local_reads;
 mod openings;
 mod rollbacks;
 mod streams;
@@ -138,6 +139,7 @@ pub fn list_bounds() -> Vec<Bound> {
         list_choice_bounds(),
         cutover::list_bounds(),
         exact_timestamps::list_bounds(),
+        local_reads::list_bounds(),
         openings::list_bounds(),
         rollbacks::list_bounds(),
         streams::list_bounds(),

@@ -1,4 +1,4 @@
-//! The second clock of lease reads.
+//! The second clock of lease reads and of local reads.
 //!
 //! A leader whose machine was frozen, clock included, cannot tell that its lease has expired. So it confirms its reads
 //! against a nearby node on another host: if that node's clock advanced by less than the lease duration between a reading
@@ -51,6 +51,7 @@ pub(crate) struct SecondClock {
     lease: Option<Lease>,
     active_until_us: u64,
     needs_probe: bool,
+    has_interval: bool,
     unanswered_since_us: Option<u64>,
 }
 
@@ -69,6 +70,11 @@ impl SecondClock {
     /// Notes that a read has arrived at a leader.
     pub fn request_probe(&mut self, now_us: u64) {
         self.active_until_us = now_us + ACTIVE_DURATION_US;
+        self.needs_probe = true;
+    }
+
+    /// Makes the next flush probe the second clock, although no read has arrived.
+    pub fn request_reading(&mut self) {
         self.needs_probe = true;
     }
 
@@ -94,6 +100,22 @@ impl SecondClock {
         *self = Self { node, own_source, excluded_until_us, active_until_us, ..Self::default() };
     }
 
+    /// Replaces the second clock at the next tick, and does not choose it again before `until_us`.
+    pub fn exclude_node(&mut self, until_us: u64) {
+        self.excluded_until_us.extend(self.node.map(|node| (node, until_us)));
+        self.set_node(None);
+    }
+
+    /// Notes a valid answer to an interval probe.
+    pub fn record_interval(&mut self) {
+        (self.unanswered_since_us, self.has_interval) = (None, true);
+    }
+
+    /// Returns whether the present second clock has answered with a valid interval.
+    pub fn has_interval(&self) -> bool {
+        self.has_interval
+    }
+
     pub fn is_excluded(&self, node: NodeId, now_us: u64) -> bool {
         self.excluded_until_us.get(&node).is_some_and(|&until_us| now_us < until_us)
     }
@@ -102,8 +124,7 @@ impl SecondClock {
     /// after a freeze of both, its readings would show an expired lease as fresh.
     pub fn admit_reading(&mut self, sender: NodeId, source: ClockSource, now_us: u64) -> bool {
         if self.node == Some(sender) && !source.is_independent_of(self.own_source) {
-            self.excluded_until_us.insert(sender, now_us + EXCLUSION_DURATION_US);
-            self.set_node(None);
+            self.exclude_node(now_us + EXCLUSION_DURATION_US);
         }
         self.node == Some(sender)
     }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::relay::{Envelope, RelayPath};
 use super::snapshot::SnapshotPart;
 use super::transaction::TransactionBatch;
-use crate::{Channel, Request, Response, StateDigest};
+use crate::{Channel, ClockInterval, Request, Response, StateDigest};
 
 /// Why a frame was rejected.
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +92,45 @@ pub(crate) enum FrameKind {
         source: ClockSource,
     },
     Detection(DetectionMessage),
+    /// Since cluster version 5. Replaces a `Link` with a heartbeat at a node with `reads = "bounded-clock"`.
+    DatedLink(LinkHeader, PromiseDate),
+    /// Since cluster version 5. Asks for the receiver's clock interval.
+    IntervalProbe(IntervalProbe),
+    /// Answers an `IntervalProbe`. `interval` is `None` without a valid bound.
+    IntervalReading {
+        probe: IntervalProbe,
+        source: ClockSource,
+        interval: Option<ClockInterval>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct IntervalProbe {
+    pub boot: BootId,
+    pub sent_at_us: u64,
+    /// The sender's [`ClockInterval::earliest_us`].
+    pub earliest_us: u64,
+}
+
+/// What local reads add to a [`Heartbeat`], whose `promise` is then the released one. The echo in that heartbeat is a grant.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PromiseDate {
+    /// The dated promise minus the released one.
+    pub promise_lead_us: u64,
+    /// The sender's [`ClockInterval::earliest_us`], or 0 without a valid bound.
+    pub earliest_us: u64,
+    /// The receiver may use the dated promise this long after `earliest_us`.
+    pub date_offset_us: u32,
+    /// After this frame's arrival, the receiver accepts no closing of timestamp order for this long.
+    pub grant_us: u32,
+    /// A recent frame of the receiver has arrived before it was sent, by the two nodes' intervals.
+    pub has_conflict: bool,
+}
+
+impl PromiseDate {
+    pub fn get_dated_promise(&self, heartbeat: &Heartbeat) -> Timestamp {
+        Timestamp(heartbeat.promise.0.saturating_add(self.promise_lead_us))
+    }
 }
 
 /// A message of the failure detector. It travels outside the links, and may be lost.

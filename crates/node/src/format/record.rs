@@ -69,6 +69,8 @@ pub(crate) struct MetadataExtension {
     pub times_before_backward_steps: Vec<std::ops::Range<u32>>,
     /// Since cluster version 4.
     pub history_gap: Option<crate::clock::stamp_history::HistoryGap>,
+    /// Since cluster version 5: the boot may have given grants for local reads, which the next one honours whatever its settings.
+    pub grants_local_reads: bool,
 }
 
 /// What the latest starts have found at the end of the log.

@@ -52,6 +52,9 @@ impl VersionedContent for FrameKind {
         match self {
             Self::Link(_) | Self::ClockProbe { .. } | Self::ClockReading { .. } => V1,
             Self::SourcedClockReading { .. } | Self::Detection(_) => V2,
+            Self::DatedLink(..) | Self::IntervalProbe(_) | Self::IntervalReading { .. } => {
+                ClusterVersion::V5
+            }
         }
     }
 }

@@ -1,10 +1,10 @@
-//! Chooses the second clock of lease reads, and exchanges its probes and readings outside the links.
+//! Chooses the second clock of lease reads and local reads, and exchanges its probes and readings outside the links.
 
 use bytes::Bytes;
 use epochkv_consensus::{BootId, Lease, NodeId};
 use epochkv_control::{Directory, NodeInfo, NodeState};
 
-use super::{Links, build_frame};
+use super::{Links, Peer, build_frame};
 use crate::format::{FrameHeader, FrameKind};
 use crate::{Channel, OutgoingFrame};
 
@@ -21,7 +21,7 @@ impl Links {
         self.second_clock.get_lease()
     }
 
-    /// Notes that a read has arrived at a leader.
+    /// Notes that a read has arrived which the second clock can confirm.
     pub fn request_probe(&mut self, now_us: u64) {
         self.second_clock.request_probe(now_us);
     }
@@ -35,10 +35,14 @@ impl Links {
         directory: &Directory,
         now_us: u64,
     ) {
-        if !self.second_clock.handle_tick(now_us) {
+        let (is_needed, previous) =
+            (self.second_clock.handle_tick(now_us), self.second_clock.get_node());
+        // Each local read takes a round trip to the second clock, so one in another region is only a substitute.
+        let is_substitute = self.has_started_local_reads()
+            && previous.is_some_and(|node| self.get_distance(node, &own.region, directory).0);
+        if !is_needed && !is_substitute {
             return;
         }
-        let previous = self.second_clock.get_node();
         let nodes = (directory.iter_nodes())
             .filter(|entry| entry.state == NodeState::Active)
             .filter(|entry| entry.info.has_host() && entry.info.host != own.host)
@@ -57,8 +61,16 @@ impl Links {
                 node.0.wrapping_sub(first_id),
             )
         };
-        let nearest = nodes.min_by_key(get_cost);
-        self.second_clock.set_node(nearest);
+        if is_needed {
+            let nearest = nodes.min_by_key(get_cost);
+            return self.second_clock.set_node(nearest);
+        }
+        for node in Vec::from_iter(nodes.filter(|node| !get_cost(node).1)) {
+            self.monitor_peer(node, now_us);
+            if self.find_peer(node).is_some_and(Peer::is_reachable) {
+                return self.second_clock.set_node(Some(node));
+            }
+        }
     }
 
     /// Handles a probe or a reading of `sender`. `own` is this node.
@@ -88,7 +100,20 @@ impl Links {
                     self.second_clock.record_reading(now_us, probed_at_us, boot, reading_us);
                 }
             }
-            FrameKind::Link(_) | FrameKind::Detection(_) => {
+            FrameKind::IntervalProbe(probe) => {
+                let interval = self.get_clock_bound(now_us).ok().filter(|_| own.has_host());
+                let source = self.second_clock.own_source;
+                let reading = FrameKind::IntervalReading { probe, source, interval };
+                self.clock_replies.push((sender, reading));
+            }
+            FrameKind::IntervalReading { probe, source, interval } => {
+                if probe.boot == self.boot
+                    && self.second_clock.admit_reading(sender, source, now_us)
+                {
+                    self.record_interval_reading(probe, interval, now_us);
+                }
+            }
+            FrameKind::Link(_) | FrameKind::DatedLink(..) | FrameKind::Detection(_) => {
                 unreachable!("{kind:?} is no clock frame")
             }
         }
@@ -120,10 +145,10 @@ impl Links {
         now_us: u64,
         frames: &mut Vec<OutgoingFrame>,
     ) {
-        let probe = self
-            .second_clock
-            .take_probe(now_us)
-            .map(|node| (node, FrameKind::ClockProbe { boot: self.boot, sent_at_us: now_us }));
+        let probe = self.second_clock.take_probe(now_us).map(|node| {
+            let lease_probe = FrameKind::ClockProbe { boot: self.boot, sent_at_us: now_us };
+            (node, self.create_interval_probe(now_us).map_or(lease_probe, FrameKind::IntervalProbe))
+        });
         for (node, kind) in self.clock_replies.drain(..).chain(probe) {
             let header = FrameHeader { cluster_id, sender: self.own_id, kind };
             frames.push(build_frame(

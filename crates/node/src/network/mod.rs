@@ -4,6 +4,7 @@
 mod clock_frames;
 mod gossip;
 mod held_messages;
+mod local_reads;
 mod peer;
 mod previous_positions;
 mod reliable_channel;
@@ -16,6 +17,8 @@ use rustc_hash::FxHashMap;
 
 use self::gossip::GossipSchedule;
 pub(crate) use self::held_messages::AwaitedSync;
+pub(crate) use self::local_reads::GroupDelays;
+use self::local_reads::LocalReads;
 use self::peer::Handshake;
 pub(crate) use self::peer::{Assessment, Peer};
 use self::reliable_channel::{BODY_TARGET_BYTES, ReliableChannel};
@@ -25,7 +28,7 @@ use crate::clock::protocol_clock::ProtocolClock;
 use crate::clock::second_clock::{self, SecondClock};
 use crate::encoding::{encode_into, encode_value};
 use crate::format::{
-    DetectionMessage, Endpoint, FrameHeader, FrameKind, LinkHeader, PeerMessage,
+    DetectionMessage, Endpoint, FrameHeader, FrameKind, LinkHeader, PeerMessage, PromiseDate,
     VERSION_MESSAGE_KIND, VersionMessage, VersionedContent,
 };
 use crate::{Channel, ClusterVersion, OutgoingFrame, Settings};
@@ -79,6 +82,7 @@ pub(crate) struct Links {
     peers: FxHashMap<NodeId, Peer>,
     clock: ProtocolClock,
     second_clock: SecondClock,
+    local_reads: Option<Box<LocalReads>>,
     clock_replies: Vec<(NodeId, FrameKind)>,
     probing_until_us: u64,
     /// The earliest time at which a promise or a message with slack is due.
@@ -111,6 +115,7 @@ impl Links {
             peers,
             clock,
             second_clock,
+            local_reads: None,
             clock_replies,
             probing_until_us: 0,
             next_frame_us: u64::MAX,
@@ -431,7 +436,7 @@ impl Links {
     pub fn receive_frame(
         &mut self,
         sender: NodeId,
-        header: &LinkHeader,
+        (header, date): (&LinkHeader, Option<&PromiseDate>),
         has_body: bool,
         now_us: u64,
     ) -> Arrival {
@@ -458,10 +463,14 @@ impl Links {
                 .path
                 .clock_difference_us
                 .map(|difference_us| now_us as i64 - local_sent_at_us(difference_us));
-            self.clock.follow_peer(now_us, heartbeat.promise, transit_us);
+            let promise = date.map_or(heartbeat.promise, |date| date.get_dated_promise(heartbeat));
+            self.clock.follow_peer(now_us, promise, transit_us);
         }
         if is_addressed || handshake == Handshake::Reset {
             peer.send_previous_positions();
+        }
+        if let Some(dated) = header.heartbeat.as_ref().zip(date) {
+            self.receive_date(sender, dated, is_in_order && header.position.is_current, now_us);
         }
         Arrival { has_reset: handshake != Handshake::Unchanged, is_in_order }
     }
@@ -578,10 +587,12 @@ impl Links {
         now_us: u64,
         frames: &mut Vec<OutgoingFrame>,
     ) {
-        let promise = self.clock.get_promise(now_us);
+        let promises = self.date_promise(self.clock.get_promise(now_us), now_us);
         self.next_frame_us = u64::MAX;
         for (&node, peer) in &mut self.peers {
-            let is_promising = now_us < peer.promises_until_us;
+            let serves_reads = promises.is_reading && peer.shares_range && !peer.is_suspected;
+            peer.needs_promises |= serves_reads;
+            let is_promising = serves_reads || now_us < peer.promises_until_us;
             let control = &mut peer.channels[Channel::Control as usize];
             control.must_send |= peer.needs_echo
                 || (is_promising && now_us >= control.last_sent_us + PROMISE_INTERVAL_US);
@@ -589,16 +600,16 @@ impl Links {
                 while let Some((header, body)) = peer.take_frame(
                     channel,
                     self.boot,
-                    promise,
+                    promises.released,
                     log_position,
                     self.processing_delay_ms,
                     now_us,
                 ) {
-                    let header = FrameHeader {
-                        cluster_id,
-                        sender: self.own_id,
-                        kind: FrameKind::Link(header),
+                    let kind = match promises.date.filter(|_| header.heartbeat.is_some()) {
+                        Some(date) => FrameKind::DatedLink(header, peer.address_date(date, now_us)),
+                        None => FrameKind::Link(header),
                     };
+                    let header = FrameHeader { cluster_id, sender: self.own_id, kind };
                     let frame = build_frame(self.cluster_version, node, channel, &header, body);
                     frames.push(OutgoingFrame { is_range_peer: peer.shares_range, ..frame });
                 }

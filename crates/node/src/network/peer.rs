@@ -7,6 +7,7 @@ use super::SNAPSHOT_WINDOW_BYTES;
 use super::gossip::RemoteOffset;
 use super::previous_positions::PreviousPositions;
 use super::reliable_channel::ReliableChannel;
+use crate::clock::dated_promises::PeerPromises;
 use crate::clock::protocol_clock::PathEstimate;
 
 use crate::Channel;
@@ -69,6 +70,11 @@ pub(crate) struct Peer {
     pub(super) echoes_until_us: u64,
     pub(super) promises_until_us: u64,
     pub(super) link_state: LinkState,
+    pub(super) dated_promises: PeerPromises,
+    /// Until when the peer is told that one of its frames has arrived before it was sent.
+    pub(super) early_arrival_until_us: u64,
+    /// Until when such a frame, in either direction, counts as a conflict.
+    pub(super) conflict_until_us: u64,
     /// Whether the peer is a member of a range that this node holds.
     pub(super) shares_range: bool,
     pub(super) is_suspected: bool,
@@ -326,9 +332,10 @@ impl Peer {
         self.previous_positions.add_position(remote.boot, std::mem::take(&mut self.log_position));
         (self.path, self.received, self.gossip, self.is_reachable, self.latest_echo_us) =
             Default::default();
-        self.remote_offset = None;
+        (self.remote_offset, self.dated_promises) = Default::default();
+        let LinkState { grant_expiry_us, read_grant_expiry_us, .. } = self.link_state;
         self.link_state =
-            LinkState { grant_expiry_us: self.link_state.grant_expiry_us, ..LinkState::default() };
+            LinkState { grant_expiry_us, read_grant_expiry_us, ..LinkState::default() };
         Handshake::Reset
     }
 
@@ -438,6 +445,7 @@ impl Peer {
         if is_ordered {
             self.link_state.echo_us = self.link_state.echo_us.max(heartbeat.echo_us);
             self.link_state.promise = self.link_state.promise.max(heartbeat.promise);
+            self.link_state.dated_promise = self.link_state.dated_promise.max(heartbeat.promise);
         }
     }
 }

@@ -353,6 +353,7 @@ impl Node {
             is_memory_short: context.get_capacity().is_memory_short(),
             needs_host: context.get_settings().reads == crate::ReadMode::Lease
                 && !context.get_config().info.has_host(),
+            local_reads: context.find_local_read_status(),
             is_slow: context.is_slow(),
             trusted_time_s: context.get_wall_clock().get_trusted_s(now_us),
             clock_jumps: context.get_metadata().extension.stamp_history.jumps.clone(),

@@ -7,8 +7,8 @@ use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
 use crate::expiry::assign_deadlines;
 use crate::format::{
-    CompactDecoder, FrameHeader, FrameKind, HEAD_SIZE, LinkHeader, PeerMessage, RelayPath,
-    StreamItem, decompress_body,
+    CompactDecoder, FrameHeader, FrameKind, HEAD_SIZE, LinkHeader, PeerMessage, PromiseDate,
+    RelayPath, StreamItem, decompress_body,
 };
 use crate::job::JobOutcome;
 use crate::network::Peer;
@@ -100,7 +100,12 @@ impl Node {
         }
         self.context.adopt_cluster_version(version);
         match kind {
-            FrameKind::Link(header) => return self.handle_link_frame(sender, &header, frame),
+            FrameKind::Link(header) => {
+                return self.handle_link_frame(sender, (&header, None), frame);
+            }
+            FrameKind::DatedLink(header, date) => {
+                return self.handle_link_frame(sender, (&header, Some(&date)), frame);
+            }
             FrameKind::ClockReading { .. } if !frame.is_empty() => self
                 .configuration
                 .handle_version_message(sender, decode_next(&mut frame)?, &mut self.context),
@@ -128,7 +133,7 @@ impl Node {
             }
             (None, Some(offered_id)) => {
                 let context = &mut self.context;
-                let is_answer = matches!(kind, FrameKind::Link(header) if header.destination.is_some_and(|end| end.boot == context.get_boot()));
+                let is_answer = matches!(kind, FrameKind::Link(header) | FrameKind::DatedLink(header, _) if header.destination.is_some_and(|end| end.boot == context.get_boot()));
                 let (seeds, now_us) = (context.get_config().seeds.clone(), context.get_time_us());
                 let is_seed_answer = is_answer && seeds.contains(&sender);
                 if !self.cluster_choice.accepts_offer(offered_id, is_seed_answer, now_us) {
@@ -146,7 +151,7 @@ impl Node {
     fn handle_link_frame(
         &mut self,
         sender: NodeId,
-        header: &LinkHeader,
+        (header, date): (&LinkHeader, Option<&PromiseDate>),
         body: &[u8],
     ) -> Result<(), FrameError> {
         // Such an echo would confirm every read at once, and the body may acknowledge commands that this process forgot.
@@ -159,7 +164,7 @@ impl Node {
         }
         let arrival = self.context.links.receive_frame(
             sender,
-            header,
+            (header, date),
             !body.is_empty(),
             self.context.get_time_us(),
         );

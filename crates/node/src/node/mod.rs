@@ -207,6 +207,12 @@ impl Node {
         self.release_parts(false);
     }
 
+    /// Takes a reading of the time service for `reads = "bounded-clock"`. Call it after each [`Self::set_time`], and again after
+    /// the frames, whose promises it makes usable.
+    pub fn set_clock_bound(&mut self, reading: crate::ClockBound) {
+        self.context.links.set_clock_bound(reading, self.context.get_time_us());
+    }
+
     /// Takes the measurements of the cycle that has just ended.
     pub fn record_cycle(&mut self, cycle: Cycle) {
         self.requests.record_cycle(cycle, &mut self.context);
@@ -465,7 +471,7 @@ impl Node {
         self.context.log.get_synced_position()
     }
 
-    /// Returns whether lease reads depend on this node's response time, so that [`Self::flush_early`] is worth
+    /// Returns whether lease reads or local reads depend on this node's response time, so that [`Self::flush_early`] is worth
     /// calling between flushes.
     pub fn serves_lease_reads(&self) -> bool {
         self.context.links.has_recent_probes(self.context.get_time_us())

@@ -73,6 +73,7 @@ impl Node {
         self.context.exchange_fullness();
         self.maintain_files();
         self.context.monitor_failed_neighbors();
+        self.context.update_local_reads();
         self.context.select_second_clock();
         self.context.send_gossip();
     }

@@ -2,9 +2,12 @@
 
 use std::collections::VecDeque;
 
-use epochkv_consensus::{Epoch, MAX_MEMBERS, NodeId, RangeId, Timestamp, get_quorum_value};
+use epochkv_consensus::{
+    Epoch, LinkState, MAX_MEMBERS, NodeId, RangeId, Timestamp, get_quorum_value,
+};
+use smallvec::SmallVec;
 
-use crate::network::Links;
+use crate::network::{GroupDelays, Links};
 
 /// A request that is still unanswered at this age waits for a failed member, not for a promise.
 pub(crate) const RECENT_REQUEST_AGE_US: u64 = 1_000_000;
@@ -45,14 +48,33 @@ impl GroupKey {
         self.iter_peers().map(|node| links.get_link_state(node).promise).min().unwrap_or_default()
     }
 
-    /// Returns the latest local time that a majority has echoed.
-    fn get_echo_us(&self, links: &Links) -> u64 {
+    /// Returns the latest local time that a majority has echoed. `states` are those of the links to the peers.
+    fn get_echo_us(&self, states: &[LinkState]) -> u64 {
         let mut echoes_us = [0; MAX_MEMBERS];
         echoes_us[0] = u64::MAX;
-        for (echo_us, node) in echoes_us[1..].iter_mut().zip(self.iter_peers()) {
-            *echo_us = links.get_link_state(node).echo_us;
+        for (echo_us, state) in echoes_us[1..].iter_mut().zip(states) {
+            *echo_us = state.echo_us;
         }
         get_quorum_value(echoes_us, self.quorum_size.into())
+    }
+
+    /// Raises `delays` to those of this group. Its epochs are about to end if it has a suspected node.
+    pub(super) fn add_delays(&self, own_id: NodeId, links: &Links, delays: &mut GroupDelays) {
+        if self.iter_peers().any(|node| links.is_suspected(node)) {
+            return;
+        }
+        let get_round_trip_us =
+            |first, second| u64::from(links.find_round_trip_us(first, second).unwrap_or(0));
+        let mut own_us: SmallVec<[u64; MAX_MEMBERS]> =
+            self.iter_peers().map(|node| get_round_trip_us(own_id, node)).chain([0]).collect();
+        own_us.sort_unstable();
+        let majority_us = own_us.get(usize::from(self.quorum_size) - 1).copied().unwrap_or(0);
+        delays.majority_round_trip_us = delays.majority_round_trip_us.max(majority_us);
+        let between_peers_us = self.iter_peers().flat_map(|first| {
+            self.iter_peers().map(move |second| get_round_trip_us(first, second))
+        });
+        delays.max_round_trip_us =
+            between_peers_us.chain(own_us).fold(delays.max_round_trip_us, u64::max);
     }
 }
 
@@ -111,14 +133,31 @@ impl Group {
         if !is_recent && self.reads.is_empty() {
             return;
         }
-        let (stable_timestamp, echo_us) = (key.get_stable_timestamp(links), key.get_echo_us(links));
+        let states: SmallVec<[LinkState; MAX_MEMBERS]> =
+            key.iter_peers().map(|node| links.get_link_state(node)).collect();
+        let stable_timestamp = states.iter().map(|state| state.promise).min().unwrap_or_default();
+        let arrived_timestamp =
+            states.iter().map(|state| state.dated_promise).min().unwrap_or_default();
+        let echo_us = key.get_echo_us(&states);
+        let is_due_locally = |read: &WaitingRead| {
+            links.find_read_proof(read.arrived_at_us).is_some_and(|proof| {
+                let confirming = states
+                    .iter()
+                    .filter(|state| state.confirms_local_read(read.arrived_at_us, &proof));
+                proof.timestamp.min(read.clock) <= arrived_timestamp
+                    && 1 + confirming.count() >= key.quorum_size.into()
+            })
+        };
         let is_due = |read: &mut WaitingRead| {
-            read.arrived_at_us <= echo_us && read.clock <= stable_timestamp
+            (read.arrived_at_us <= echo_us && read.clock <= arrived_timestamp)
+                || is_due_locally(read)
         };
         while let Some(read) = self.reads.pop_front_if(is_due) {
             schedule_range(read.range);
         }
-        let needs_echo = std::mem::take(&mut self.has_new_reads);
+        // A node that reads locally exchanges frequent frames, each of which has an echo.
+        let needs_echo =
+            std::mem::take(&mut self.has_new_reads) && !links.is_reading_locally(now_us);
         let needs_promises = is_recent && self.awaited_timestamp > stable_timestamp;
         if needs_echo || needs_promises {
             key.iter_peers()

@@ -20,7 +20,7 @@ pub(crate) use self::group::{GroupKey, RECENT_REQUEST_AGE_US, WaitingRead};
 use self::stream::Stream;
 pub(crate) use self::stream::{StreamEntry, Voters};
 use crate::format::{PeerMessage, StreamId, StreamPosition};
-use crate::network::Links;
+use crate::network::{GroupDelays, Links};
 
 /// The time between two removals of unused streams, and of proposals without a majority. A command that has waited this
 /// long causes a switch.
@@ -175,6 +175,13 @@ impl ProposalStreams {
     pub fn has_recent_request(&self, now_us: u64) -> bool {
         let mut times_us = self.groups.values().map(Group::get_last_request_us);
         times_us.any(|time_us| time_us > 0 && now_us < time_us + RECENT_REQUEST_AGE_US)
+    }
+
+    /// Returns the longest delays of the groups with recent requests.
+    pub fn measure_delays(&self, links: &Links) -> GroupDelays {
+        let mut delays = GroupDelays::default();
+        self.groups.keys().for_each(|key| key.add_delays(self.own_id, links, &mut delays));
+        delays
     }
 
     /// Iterates over the ranges with a waiting command or read, some of them several times.

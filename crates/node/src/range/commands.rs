@@ -51,7 +51,8 @@ impl Range {
         arrived_at_us: u64,
         context: &mut NodeContext,
     ) {
-        if context.has_lease_reads() && self.is_leader() {
+        let is_local = context.links.has_started_local_reads() && self.data.group.is_some();
+        if is_local || (context.has_lease_reads() && self.is_leader()) {
             context.links.request_probe(context.get_time_us());
         }
         self.has_new_reads = true;

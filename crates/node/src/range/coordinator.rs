@@ -70,18 +70,20 @@ impl Range {
         let (epoch, volatile) = (self.get_epoch(), &self.data.volatile);
         !has_horizon_work
             && volatile.coordination.planned.is_none()
-            && !self.has_recent_requests(context)
+            && !self.needs_policy(context)
             && self.data.durable.unrecorded.is_empty()
             && epoch.get_named_members() == epoch.get_all_members()
     }
 
-    fn has_recent_requests(&self, context: &NodeContext) -> bool {
+    /// Returns whether the range has recent requests, or its first reads would not be local.
+    fn needs_policy(&self, context: &NodeContext) -> bool {
         let last_request_us = self.data.volatile.last_request_us;
-        last_request_us > 0 && context.get_time_us() < last_request_us + POLICY_DURATION_US
+        (last_request_us > 0 && context.get_time_us() < last_request_us + POLICY_DURATION_US)
+            || context.get_settings().policy.needs_timestamp_order(self.get_epoch())
     }
 
     fn run_policy(&mut self, context: &mut NodeContext) -> Option<Intent> {
-        if self.data.id == RangeId::CONFIGURATION || !self.has_recent_requests(context) {
+        if self.data.id == RangeId::CONFIGURATION || !self.needs_policy(context) {
             return None;
         }
         let log = self.replica.get_log();

@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{
     Application, Effects, Entry, Environment, Epoch, Instance, Lease, LinkState, LogPosition,
-    MemberIndex, MemberSet, Message, RangeId, Record, Release, Status, Timestamp,
+    MemberIndex, MemberSet, Message, RangeId, ReadProof, Record, Release, Status, Timestamp,
 };
 
 use super::RangeData;
@@ -91,6 +91,14 @@ impl Environment for RangeHost<'_> {
 
     fn get_lease(&self) -> Option<Lease> {
         self.context.links.get_lease()
+    }
+
+    fn find_read_proof(&self, arrived_at_us: u64) -> Option<ReadProof> {
+        self.context.links.find_read_proof(arrived_at_us)
+    }
+
+    fn grants_local_reads(&self) -> bool {
+        self.context.grants_local_reads()
     }
 
     fn get_lost_members(&self) -> MemberSet {

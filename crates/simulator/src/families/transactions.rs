@@ -123,7 +123,7 @@ impl Scenario {
         scenario
     }
 
-    fn with_transactions(mut self, random: &mut Random) -> Self {
+    pub(super) fn with_transactions(mut self, random: &mut Random) -> Self {
         self.transactions = vec![TransactionKind::Booking, TransactionKind::Read];
         self.transactions.extend(draw_subset(random, &TransactionKind::ALL, 0.5));
         self.transaction_probability = random.choose_item(&[0.3, 0.6, 0.9]);

@@ -74,7 +74,7 @@ impl Simulation {
     }
 
     /// Returns the nearest machine on another host, against whose clock a leader at `index` confirms its reads.
-    fn find_second_clock(&mut self, index: usize) -> Option<usize> {
+    pub(super) fn find_second_clock(&mut self, index: usize) -> Option<usize> {
         let host = &self.machines[index].host;
         let candidates = self.list_machines(|machine| machine.is_member() && machine.host != *host);
         candidates.into_iter().min_by_key(|&other| self.network.get_round_trip_us(index, other))

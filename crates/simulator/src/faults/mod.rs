@@ -12,6 +12,7 @@ mod damage_sequences;
 mod file_damage;
 mod late_commands;
 mod late_removals;
+mod local_reads;
 mod markers;
 mod network;
 mod node;
@@ -81,6 +82,12 @@ pub enum FaultKind {
     InterruptedOrigin,
     /// A node finds its disk almost full, and its writes still succeed. Its ranges then purge all their tombstones.
     LowDiskSpace,
+    /// The time service of one machine, or of all, reports no bound.
+    LostClockBound,
+    /// A node restarts with `reads` changed from `bounded-clock` to `quorum`, or back.
+    ReadModeChange,
+    /// The other members close an epoch while a node that reads locally is cut off, paused or frozen.
+    UnawareReader,
 }
 
 impl FaultKind {
@@ -134,6 +141,8 @@ pub(crate) enum FaultEvent {
     Arrival,
     Inject(FaultKind),
     InjectInto(usize, NodeFault),
+    /// Kills the process of this machine, and starts it again within a millisecond.
+    QuickRestart(usize),
     DamageStep(DamageStep),
     LateCommandStep,
     MoveStep(MoveStep),
@@ -211,6 +220,7 @@ impl Simulation {
             FaultEvent::Arrival
             | FaultEvent::Inject(_)
             | FaultEvent::InjectInto(..)
+            | FaultEvent::QuickRestart(_)
             | FaultEvent::DamageStep(_)
             | FaultEvent::LateCommandStep
             | FaultEvent::FinishQuorumShift { .. }
@@ -220,6 +230,9 @@ impl Simulation {
             FaultEvent::Arrival => self.draw_fault(),
             FaultEvent::Inject(kind) => self.inject_fault(kind)?,
             FaultEvent::InjectInto(index, fault) => self.inject_node_fault(index, fault)?,
+            FaultEvent::QuickRestart(index) => {
+                self.apply_node_fault(index, NodeFault::Kill, 1_000)?
+            }
             FaultEvent::LateCommandStep => self.advance_late_commands()?,
             FaultEvent::MoveStep(step) => self.take_move_step(step)?,
             FaultEvent::DamageStep(step) => self.take_damage_step(step)?,
@@ -324,6 +337,7 @@ impl Simulation {
             | FaultKind::SlowOpening
             | FaultKind::AbandonedMove
             | FaultKind::HolderRollbacks
+            | FaultKind::UnawareReader
                 if self.get_time_us() < self.faults.next_compound_us => {}
             FaultKind::DamageAfterCatchUp => self.start_damage_after_catch_up()?,
             FaultKind::DamageAfterSplit => self.start_damage_after_split()?,
@@ -332,6 +346,9 @@ impl Simulation {
             FaultKind::SlowOpening => self.start_slow_opening()?,
             FaultKind::InterruptedOrigin => self.interrupt_origin(),
             FaultKind::LowDiskSpace => self.report_low_disk_space(),
+            FaultKind::LostClockBound => self.lose_clock_bound(),
+            FaultKind::ReadModeChange => self.change_read_mode()?,
+            FaultKind::UnawareReader => self.close_epoch_without_reader()?,
             FaultKind::TornFlush => self.arm_torn_links(),
             FaultKind::QuorumShift => self.start_quorum_shift(),
             FaultKind::GradualPartition => self.start_gradual_partition(),

@@ -255,6 +255,8 @@ impl Simulation {
         self.faults.next_freeze_us = now_us + duration_us + FREEZE_GAP_US;
         for index in self.list_machines(|machine| machine.host == host) {
             self.machines[index].clock.set_frozen(now_us, true);
+            self.machines[index].time_service.freeze_us =
+                (duration_us, now_us + duration_us + FREEZE_GAP_US / 2);
             self.queue.schedule_event(duration_us, Event::Fault(FaultEvent::Unfreeze(index)));
             self.pause_process(index, duration_us);
         }

@@ -18,6 +18,7 @@ mod id_removal;
 mod key_changes;
 mod lease_variants;
 mod leases;
+mod local_reads;
 mod moves;
 mod overlay;
 mod rebuilds;

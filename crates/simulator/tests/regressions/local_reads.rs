@@ -1,0 +1,218 @@
+//! Local reads with `reads = "bounded-clock"`.
+
+use std::ops::Range;
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_node::{NodeStatus, ReadFallback, ReadMode, Request};
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
+
+use super::scripts::*;
+use super::transaction_recovery::{
+    BOOKING_MS, Cluster, RECORD, check_response, create_booking, has_value, is_applied,
+};
+
+const ERROR_US: i64 = 10_000;
+const NODES: [u32; 5] = [1, 2, 3, 4, 5];
+/// By this time the reads of [`start_reads`] are local.
+const LOCAL_MS: u64 = 4_000;
+
+fn enable_local_reads(mut scenario: Scenario, error_us: i64) -> Scenario {
+    scenario.settings.reads = ReadMode::BoundedClock;
+    scenario.settings.max_clock_error_us = Some(error_us as u64);
+    scenario
+}
+
+/// Returns five nodes that are 1 ms apart, with exact clocks. One link of 200 ms makes every promise wait for its date.
+fn create_scenario(script: &[Script]) -> Scenario {
+    let errors = NODES.map(|node| set_clock_error(0, node, 0)).concat();
+    let parts = [errors, start_reads(&NODES), script.concat()];
+    let mut scenario = create_idle_scenario(PinnedProtocol::Timestamp, &parts);
+    scenario.delays_us = [[1_000; 5]; 5];
+    (scenario.delays_us[3][4], scenario.delays_us[4][3]) = (200_000, 200_000);
+    enable_local_reads(scenario, ERROR_US)
+}
+
+fn set_clock_error(time_ms: u64, node: u32, error_us: i64) -> Script {
+    create_script(time_ms, Action::SetClockError(NodeId(node), error_us))
+}
+
+/// Makes `nodes` date their promises for the next 10 s.
+fn start_reads(nodes: &[u32]) -> Script {
+    nodes.iter().flat_map(|&node| send_reads(START_MS..START_MS + 1, node)).collect()
+}
+
+/// Reads the workload's first key through each of `nodes` every 3 ms.
+fn send_dense_reads(times_ms: Range<u64>, nodes: &[u32]) -> Script {
+    let send_all =
+        |time_ms| nodes.iter().flat_map(move |&node| send_reads(time_ms..time_ms + 1, node));
+    times_ms.step_by(3).flat_map(send_all).collect()
+}
+
+fn find_fallback(status: &NodeStatus) -> Option<ReadFallback> {
+    status.local_reads.as_ref().expect("the node has local reads").fallback
+}
+
+fn check_status(time_ms: u64, node: u32, is_expected: fn(&NodeStatus) -> bool) -> Script {
+    create_script(time_ms, Action::CheckStatus(NodeId(node), is_expected))
+}
+
+/// Returns the latencies of the scripted requests that were sent at `time_ms`.
+fn list_latencies_ms(report: &RunReport, time_ms: u64) -> Vec<u64> {
+    let requests =
+        report.scripted_requests.iter().filter(|request| request.time_us == time_ms * 1000);
+    requests.map(|request| request.latency_us.expect("the request has a result") / 1000).collect()
+}
+
+/// Returns two nodes in each of the five regions, whose range has no pin.
+fn create_delmora_scenario(script: &[Script]) -> Scenario {
+    let scenario =
+        create_idle_scenario(PinnedProtocol::Timestamp, &[start_reads(&NODES), script.concat()]);
+    let scenario = Scenario { initial_protocol: None, has_follow_up_reads: false, ..scenario };
+    enable_local_reads(scenario.with_delmora_regions(2), 1_000)
+}
+
+#[test]
+fn new_cluster_reads_locally_in_every_region_and_writes_wait_for_one_promise_delay() {
+    let report = run_passing_scenario(create_delmora_scenario(&[
+        // The range may not have switched before the first reads.
+        send_dense_reads(4_000..4_001, &NODES),
+        send_dense_reads(5_000..5_001, &NODES),
+        send_puts(6_000, &NODES, 1),
+    ]));
+    let (reads_ms, writes_ms) =
+        (list_latencies_ms(&report, 5_000), list_latencies_ms(&report, 6_000));
+    assert!(reads_ms.iter().all(|&latency_ms| latency_ms < 20), "{reads_ms:?}");
+    assert!(writes_ms.iter().all(|latency_ms| (180..260).contains(latency_ms)), "{writes_ms:?}");
+}
+
+#[test]
+fn loss_of_every_bound_causes_quorum_reads_and_no_switch() {
+    let lose_bound = |node| create_script(5_000, Action::LoseClockBound(NodeId(node), 10_000_000));
+    let report = run_passing_scenario(create_delmora_scenario(&[
+        create_script(4_900, Action::RecordEpoch),
+        (1..=10).flat_map(lose_bound).collect(),
+        check_status(5_500, 1, |status| {
+            find_fallback(status) == Some(ReadFallback::Unsynchronized)
+        }),
+        (6_000..15_000).step_by(500).flat_map(|time_ms| send_puts(time_ms, &[1], 1)).collect(),
+        (6_250..20_000)
+            .step_by(500)
+            .flat_map(|time_ms| send_dense_reads(time_ms..time_ms + 1, &NODES))
+            .collect(),
+        check_status(19_000, 1, |status| find_fallback(status).is_none()),
+        create_script(20_000, Action::RecordEpoch),
+    ]));
+    let [during_ms, writes_ms, after_ms] =
+        [14_250, 14_000, 19_750].map(|time_ms| list_latencies_ms(&report, time_ms));
+    assert!(during_ms.iter().all(|latency_ms| (110..300).contains(latency_ms)), "{during_ms:?}");
+    assert!(writes_ms[0] < 160, "{writes_ms:?}");
+    assert!(after_ms.iter().all(|&latency_ms| latency_ms < 20), "{after_ms:?}");
+    assert_eq!(report.recorded_epochs[0], report.recorded_epochs[1]);
+}
+
+#[test]
+fn second_clock_returns_to_the_own_region_after_a_restart() {
+    let has_near_second_clock =
+        |status: &NodeStatus| status.local_reads.as_ref().unwrap().second_clock == Some(NodeId(6));
+    assert_passes(create_delmora_scenario(&[
+        check_status(3_900, 1, has_near_second_clock),
+        inject_fault(4_000, &[6], NodeFault::Kill, 3_000),
+        check_status(6_900, 1, |status| find_fallback(status).is_none()),
+        check_status(11_000, 1, has_near_second_clock),
+    ]));
+}
+
+#[test]
+fn replica_that_resumes_after_its_grants_answers_no_stale_read() {
+    for fault in [NodeFault::Pause, NodeFault::Freeze] {
+        // Node 2, its second clock, stays reachable. The others send their last promises after the fault.
+        let counters = assert_passes(create_scenario(&[
+            inject_fault(LOCAL_MS, &[1], fault, 3_000),
+            cut_links(LOCAL_MS, &[3, 4, 5], &[1], 4_000),
+            send_puts(6_000, &[3], 1),
+            send_reads(6_900..7_200, 1),
+        ]));
+        assert_ne!(counters.get_count("switch_recovery"), 0);
+    }
+}
+
+#[test]
+fn write_that_a_fast_clock_has_read_is_visible_to_a_slow_clock() {
+    let errors =
+        NODES.map(|node| set_clock_error(0, node, if node == 3 { ERROR_US } else { -ERROR_US }));
+    let counters = assert_passes(create_scenario(&[
+        errors.concat(),
+        send_puts(LOCAL_MS, &[4], 1),
+        send_dense_reads(LOCAL_MS + 180..LOCAL_MS + 280, &[1, 3]),
+    ]));
+    assert!(counters.get_count("local_read") > 60);
+}
+
+#[test]
+fn acknowledged_transaction_is_visible_in_a_range_whose_votes_are_late() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let (origin, reader) = (cluster.leg_nodes[0], cluster.record_nodes[0]);
+    let delay_votes = |&sender: &u32| {
+        create_script(BOOKING_MS, Action::DelayLink(NodeId(sender), NodeId(reader), 300_000))
+    };
+    // The origin hears from every member of the reader's range, but its own region's is the nearest.
+    for reader in cluster.record_nodes.iter().copied() {
+        let mut script = vec![
+            (1..=6).flat_map(|node| set_clock_error(0, node, -ERROR_US)).collect(),
+            set_clock_error(1, origin, ERROR_US),
+            create_script(
+                BOOKING_MS - 2_000,
+                Action::Send(NodeId(reader), Request::Get(RECORD.into())),
+            ),
+            cluster.leg_nodes.iter().flat_map(delay_votes).collect(),
+            create_script(BOOKING_MS, Action::Send(NodeId(origin), create_booking())),
+        ];
+        let run_script = |script: &[Script]| {
+            run_passing_scenario(enable_local_reads(cluster.create_scenario(script), ERROR_US))
+        };
+        let report = run_script(&script);
+        assert!(report.scripted_responses.last().unwrap().as_ref().is_some_and(is_applied));
+        let answered_ms = BOOKING_MS + list_latencies_ms(&report, BOOKING_MS)[0] + 1;
+        script.push(check_response(
+            answered_ms,
+            reader,
+            Request::Get(RECORD.into()),
+            has_value::<1>,
+        ));
+        assert_ne!(run_script(&script).load_counters.get_count("local_read"), 0);
+    }
+}
+
+#[test]
+fn clock_beyond_its_bound_is_detected_and_then_causes_no_stale_read() {
+    for error_us in [150_000, -150_000] {
+        assert_passes(create_scenario(&[
+            set_clock_error(3_000, 1, error_us),
+            check_status(3_900, 1, |status| {
+                find_fallback(status) == Some(ReadFallback::ClockConflict)
+            }),
+            check_status(3_900, 3, |status| find_fallback(status).is_none()),
+            send_puts(LOCAL_MS, &[1, 3], 1),
+            send_dense_reads(LOCAL_MS..LOCAL_MS + 300, &[1, 3]),
+        ]));
+    }
+}
+
+#[test]
+fn nodes_can_change_their_read_mode_one_at_a_time() {
+    let restart_node = |node: u32, reads, time_ms: u64| {
+        [
+            create_script(time_ms, Action::SetReadMode(NodeId(node), reads)),
+            inject_fault(time_ms, &[node], NodeFault::Kill, 1),
+            send_puts(time_ms - 50, &[node % 5 + 1], 1),
+            send_dense_reads(time_ms..time_ms + 100, &[(node + 1) % 5 + 1]),
+        ]
+        .concat()
+    };
+    let turn_off =
+        NODES.map(|node| restart_node(node, ReadMode::Quorum, 2_000 + 2_000 * u64::from(node)));
+    assert_passes(create_scenario(&[
+        turn_off.concat(),
+        check_status(14_000, 1, |status| status.local_reads.is_none() && status.is_ready),
+    ]));
+}
