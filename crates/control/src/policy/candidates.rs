@@ -35,7 +35,7 @@ pub(super) fn list_candidates(
             vec![ProtocolKind::Timestamp { proposers: named }]
         }
         Some((PinnedProtocol::Timestamp, false)) => list_proposer_sets(epoch),
-        None if settings.has_local_reads => list_proposer_sets(epoch),
+        None if settings.has_local_reads => vec![ProtocolKind::Timestamp { proposers: named }],
         None => {
             let mut candidates = list_leaders(named);
             candidates.push(ProtocolKind::Dependency);

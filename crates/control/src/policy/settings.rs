@@ -1,6 +1,6 @@
 //! The tunable parameters of the policy.
 
-use epochkv_consensus::{Epoch, ProtocolKind, RangeId};
+use epochkv_consensus::{Epoch, RangeId, may_use_streams};
 use serde::{Deserialize, Serialize};
 
 /// The parameters of protocol selection and of splitting by load.
@@ -30,8 +30,8 @@ pub struct PolicySettings {
     pub min_dwell_ms: u32,
     /// The write rate above which a range is split by load. 0 turns that off.
     pub split_writes_per_s: u32,
-    /// Whether the node has `reads = "bounded-clock"`. Ranges without a pin then stay in timestamp order, which alone reads
-    /// locally. The state of the clocks plays no part, so the loss of a bound causes no switch.
+    /// Whether the node has `reads = "bounded-clock"`. Ranges without a pin then stay in timestamp order with every member
+    /// proposing, which alone reads locally. The state of the clocks plays no part, so the loss of a bound causes no switch.
     #[serde(skip)]
     pub has_local_reads: bool,
 }
@@ -42,7 +42,7 @@ impl PolicySettings {
         self.has_local_reads
             && epoch.range != RangeId::CONFIGURATION
             && epoch.pin.is_none()
-            && !matches!(epoch.protocol, ProtocolKind::Timestamp { .. })
+            && !may_use_streams(epoch)
     }
 }
 

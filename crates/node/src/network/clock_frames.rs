@@ -37,7 +37,7 @@ impl Links {
     ) {
         let (is_needed, previous) =
             (self.second_clock.handle_tick(now_us), self.second_clock.get_node());
-        // Each local read takes a round trip to the second clock, so one in another region is only a substitute.
+        // Each local read takes a round trip to the second clock, so one in another region yields to a nearer one.
         let is_substitute = self.has_started_local_reads()
             && previous.is_some_and(|node| self.get_distance(node, &own.region, directory).0);
         if !is_needed && !is_substitute {
@@ -65,7 +65,12 @@ impl Links {
             let nearest = nodes.min_by_key(get_cost);
             return self.second_clock.set_node(nearest);
         }
-        for node in Vec::from_iter(nodes.filter(|node| !get_cost(node).1)) {
+        let previous_us = previous.map_or(0, |node| get_cost(&node).2);
+        // The margin keeps two nodes at about the same distance from replacing each other in turn.
+        let is_nearer = |node: &NodeId| get_cost(node).2 < previous_us / 10 * 9;
+        let mut nearer = Vec::from_iter(nodes.filter(is_nearer));
+        nearer.sort_by_key(get_cost);
+        for node in nearer {
             self.monitor_peer(node, now_us);
             if self.find_peer(node).is_some_and(Peer::is_reachable) {
                 return self.second_clock.set_node(Some(node));

@@ -123,6 +123,28 @@ fn second_clock_returns_to_the_own_region_after_a_restart() {
 }
 
 #[test]
+fn second_clock_in_another_region_returns_to_the_nearest_one() {
+    let scenario = create_delmora_scenario(&[
+        inject_fault(4_000, &[2], NodeFault::Kill, 3_000),
+        check_status(11_000, 1, |status| {
+            status.local_reads.as_ref().unwrap().second_clock == Some(NodeId(2))
+        }),
+    ]);
+    assert_passes(scenario.with_delmora_regions(1));
+}
+
+/// On a fast network the promise delay exceeds a majority round trip, so fewer proposers would predict faster writes.
+#[test]
+fn range_on_a_fast_network_keeps_every_proposer() {
+    let writes = (0..20_000).step_by(50).flat_map(|time_ms| send_puts(time_ms, &[1], 1));
+    let mut scenario =
+        create_delmora_scenario(&[writes.collect(), create_script(20_000, Action::RecordEpoch)]);
+    scenario.delays_us = [[250; 5]; 5];
+    let epoch = &run_passing_scenario(scenario).recorded_epochs[0];
+    assert!(epochkv_consensus::may_use_streams(epoch), "{epoch:?}");
+}
+
+#[test]
 fn replica_that_resumes_after_its_grants_answers_no_stale_read() {
     for fault in [NodeFault::Pause, NodeFault::Freeze] {
         // Node 2, its second clock, stays reachable. The others send their last promises after the fault.
