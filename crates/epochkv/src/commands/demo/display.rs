@@ -16,7 +16,10 @@ const ROW_INTERVAL_S: usize = 2;
 const PROTOCOL_DELAY: Duration = Duration::from_millis(800);
 /// The title and the explanation of each phase of the demo workload.
 const PHASE_HEADINGS: [(&str, &str); 3] = [
-    ("Night", "95% of the traffic comes from Singapore, so a leader there is fastest."),
+    (
+        "Night",
+        "95% of the traffic comes from Singapore. With reads=lease, a leader there is fastest.",
+    ),
     ("Day", "All regions write, so no leader is fastest."),
     (
         "Ship opening",
