@@ -161,6 +161,8 @@ impl Member {
             Input::Read if host.read_proof.is_some() => {
                 host.read_proof.iter_mut().for_each(|proof| proof.timestamp = host.released);
                 replica.start_read(0, Some(READ_KEY_HASH), TIME_US + 1, host);
+                // The search fixes a read's requirement only at a step with an output. The echo is merely a grant.
+                host.outbox.push((peers.iter().take(1).collect(), Input::Ping));
             }
             Input::Read => {
                 replica.start_read(0, Some(READ_KEY_HASH), TIME_US, host);

@@ -92,7 +92,10 @@ impl State {
             return u8::MAX;
         }
         let sets = self.get_observation_sets(sites);
-        let observations = sets.iter().flat_map(|&set| &sites.observation_sets[set]);
+        // A local reader observes what it has executed itself, and need not observe what its inbox would let it execute.
+        let sets = (self.sites.iter().zip(sets))
+            .filter(|(site, _)| sites.get_member(site.member).host.read_proof.is_none());
+        let observations = sets.flat_map(|(_, set)| &sites.observation_sets[set]);
         observations.fold(0, |request_numbers, &id| {
             request_numbers | sites.observations[id].get_executed_request_numbers()
         })

@@ -224,8 +224,7 @@ fn clock_beyond_its_bound_is_detected_and_then_causes_no_stale_read() {
 fn nodes_can_change_their_read_mode_one_at_a_time() {
     let restart_node = |node: u32, reads, time_ms: u64| {
         [
-            create_script(time_ms, Action::SetReadMode(NodeId(node), reads)),
-            inject_fault(time_ms, &[node], NodeFault::Kill, 1),
+            restart_nodes(time_ms, &[node], reads),
             send_puts(time_ms - 50, &[node % 5 + 1], 1),
             send_dense_reads(time_ms..time_ms + 100, &[(node + 1) % 5 + 1]),
         ]
@@ -237,4 +236,47 @@ fn nodes_can_change_their_read_mode_one_at_a_time() {
         turn_off.concat(),
         check_status(14_000, 1, |status| status.local_reads.is_none() && status.is_ready),
     ]));
+}
+
+/// Restarts `nodes` with `reads`.
+fn restart_nodes(time_ms: u64, nodes: &[u32], reads: ReadMode) -> Script {
+    let set_mode = |&node: &u32| (time_ms * 1000, Action::SetReadMode(NodeId(node), reads));
+    nodes.iter().map(set_mode).chain(inject_fault(time_ms, nodes, NodeFault::Kill, 1)).collect()
+}
+
+/// A recovery takes longer here than a reader's promises last, so this measures the wait instead of a stale read.
+#[test]
+fn closing_waits_after_a_start_exactly_if_either_boot_has_local_reads() {
+    use ReadMode::{BoundedClock, Quorum};
+    for modes in [[BoundedClock; 2], [BoundedClock, Quorum], [Quorum; 2]] {
+        let mut scenario = create_scenario(&[
+            restart_nodes(3_000, &NODES, modes[0]),
+            restart_nodes(8_000, &NODES, modes[1]),
+            send_reads(8_010..8_011, 1),
+            create_script(11_000, Action::RecordEpoch),
+        ]);
+        scenario.delays_us = [[1_000; 5]; 5];
+        let latency_ms = list_latencies_ms(&run_passing_scenario(scenario), 8_010)[0];
+        assert!(
+            (latency_ms >= 890) == modes.contains(&BoundedClock),
+            "Response at 8010000 us: latency_ms {latency_ms} with {modes:?}"
+        );
+    }
+}
+
+#[test]
+fn echoes_of_members_with_quorum_reads_are_no_grants() {
+    let mut scenario = create_scenario(&[
+        restart_nodes(3_000, &[3, 4, 5], ReadMode::Quorum),
+        send_reads(7_000..8_001, 1),
+    ]);
+    // Node 2 is the second clock.
+    for (near, far) in [0, 1].into_iter().flat_map(|near| (2..5).map(move |far| (near, far))) {
+        (scenario.delays_us[near][far], scenario.delays_us[far][near]) = (50_000, 50_000);
+    }
+    let latency_ms = list_latencies_ms(&run_passing_scenario(scenario), 8_000)[0];
+    assert!(
+        latency_ms >= 100,
+        "Response at 8000000 us: latency_ms {latency_ms} without a majority"
+    );
 }
