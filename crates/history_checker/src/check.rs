@@ -34,6 +34,8 @@ pub struct CheckOptions {
     pub transaction_method: TransactionMethod,
     /// The time after its deadline by which an abandoned hold must have expired. By default it may stay forever.
     pub max_expiry_delay_us: Option<u64>,
+    /// The start and the end of a time without a timely majority. An expiry delay that overlaps it counts from its end.
+    pub outage_us: Option<[u64; 2]>,
     /// Whether [`TransactionMethod::Search`] also requires the real-time order of operations without a common key.
     pub is_strict: bool,
 }

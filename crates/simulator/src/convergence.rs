@@ -75,6 +75,7 @@ impl Simulation {
         let mut indexes = self.list_machines(|machine| machine.state.is_some());
         self.random.shuffle_items(&mut indexes);
         indexes.truncate(self.get_minority_size());
+        self.faults.minority_stop_us = Some(self.get_time_us());
         for &index in &indexes {
             self.count_event(index, "sim_node_excluded");
             self.kill_process(index)?;

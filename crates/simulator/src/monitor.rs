@@ -24,8 +24,6 @@ pub(crate) struct Monitor {
     pub has_seen_drain: bool,
     /// Whether an epoch was first observed in the phase with load and faults.
     pub has_switched_under_load: bool,
-    /// A switch has begun under load. Its successor may open only afterwards.
-    pub has_sealed_under_load: bool,
     /// The end of a script's [`crate::Action::PauseMonitor`].
     pub paused_until_us: u64,
     digests: BTreeMap<(RangeId, EpochNumber), u128>,
@@ -125,8 +123,6 @@ impl Simulation {
 
     fn record_status(&mut self, status: &ReplicaStatus) -> Result<(), String> {
         let epoch = &status.epoch;
-        self.monitor.has_sealed_under_load |=
-            self.faults.is_running && status.state == epochkv_node::ReplicaState::Sealed;
         if self.monitor.record_epoch(epoch)? {
             self.count_damaged_members(epoch);
             self.monitor.has_switched_under_load |= self.faults.is_running;

@@ -9,6 +9,7 @@ use itertools::Itertools;
 
 use super::requests::{Header, NEVER, Request, convert_time};
 use super::{Action, Step, StepResult, TransactionStatus};
+use crate::CheckOptions;
 use crate::{Operation, Violation, ViolationKind};
 
 /// The indexes of the requests on one hold.
@@ -32,7 +33,7 @@ pub(super) fn changes_lifetime(request: &Request) -> bool {
 /// Completes `requests`, which are all that satisfy [`changes_lifetime`].
 pub(super) fn expand_holds(
     requests: &mut Vec<Request>,
-    max_expiry_delay_us: Option<u64>,
+    options: &CheckOptions,
     violations: &mut Vec<Violation>,
 ) {
     for ((key, hold_id), hold) in index_holds(requests) {
@@ -83,7 +84,7 @@ pub(super) fn expand_holds(
         }
         if applied.is_empty() && !hold.creations.is_empty() {
             returns.push(release);
-            let header = create_expiry_header(&hold, requests, max_expiry_delay_us);
+            let header = create_expiry_header(&hold, requests, options);
             requests.push(Request { header, steps: returns });
         }
     }
@@ -131,7 +132,7 @@ fn list_returns<'a>(creation: &Request<'a>) -> Vec<Step<'a>> {
     creation.steps.iter().filter_map(create_return).collect()
 }
 
-fn create_expiry_header(hold: &Hold, requests: &[Request], max_delay_us: Option<u64>) -> Header {
+fn create_expiry_header(hold: &Hold, requests: &[Request], options: &CheckOptions) -> Header {
     let deadlines =
         || hold.deadlines.iter().map(|&(index, ttl_us)| (requests[index].header, ttl_us));
     let get_earliest_us =
@@ -144,13 +145,21 @@ fn create_expiry_header(hold: &Hold, requests: &[Request], max_delay_us: Option<
         .map(|(header, ttl_us)| header.completed_us.saturating_add(ttl_us))
         .fold(0, i64::max);
     let must_expire = hold.endings.is_empty() && deadlines().all(|(header, _)| header.is_certain());
-    match max_delay_us.filter(|_| must_expire).map(convert_time) {
-        Some(delay_us) => Header::new(
-            None,
-            TransactionStatus::Applied,
-            earliest_us,
-            latest_us.saturating_add(delay_us),
-        ),
+    match options.max_expiry_delay_us.filter(|_| must_expire).map(convert_time) {
+        Some(delay_us) => {
+            let due_us = match options.outage_us.map(|times_us| times_us.map(convert_time)) {
+                Some([start_us, end_us]) if start_us < latest_us.saturating_add(delay_us) => {
+                    latest_us.max(end_us)
+                }
+                _ => latest_us,
+            };
+            Header::new(
+                None,
+                TransactionStatus::Applied,
+                earliest_us,
+                due_us.saturating_add(delay_us),
+            )
+        }
         None => Header::new(None, TransactionStatus::Unknown, earliest_us, NEVER),
     }
 }

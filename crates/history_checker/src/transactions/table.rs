@@ -126,7 +126,7 @@ impl<'a> Table<'a> {
         ) = merged.into_iter().multiunzip();
         let (mut lifetime_requests, mut violations) =
             (itertools::concat(lifetime_requests), itertools::concat(violations));
-        expand_holds(&mut lifetime_requests, options.max_expiry_delay_us, &mut violations);
+        expand_holds(&mut lifetime_requests, options, &mut violations);
         expand_expiries(&mut lifetime_requests);
         batches.push(Batch::from_requests(lifetime_requests));
         batches.retain(|batch| !batch.transactions.is_empty());

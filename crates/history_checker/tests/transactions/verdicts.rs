@@ -419,6 +419,26 @@ fn a_hold_expires_between_its_last_deadline_and_the_permitted_delay() {
 }
 
 #[test]
+fn an_outage_postpones_only_an_expiry_that_it_overlaps() {
+    // The latest deadline is 120, so the permitted delay ends at 170.
+    for (outage_us, latest_expiry_us) in
+        [([0, 100], 170), ([0, 130], 180), ([169, 300], 350), ([170, 300], 170)]
+    {
+        let options = CheckOptions {
+            max_expiry_delay_us: Some(50),
+            outage_us: Some(outage_us),
+            ..CheckOptions::default()
+        };
+        for (time_us, expected) in
+            [(latest_expiry_us, None), (latest_expiry_us + 1, Some(Kind::RealTimeOrder))]
+        {
+            let read = create_event([time_us; 2], Applied, &[create_read(b"x", 8, 2)]);
+            assert_verdict_with(&[create_hold(), read], options, expected);
+        }
+    }
+}
+
+#[test]
 fn a_snapshot_has_whole_transactions_and_all_acknowledged_ones() {
     for (invoked_us, versions, expected) in [
         (20, [1, 1], None),

@@ -173,6 +173,10 @@ pub(crate) struct Faults {
     pub is_running: bool,
     /// The time at which the last fault ends.
     pub end_us: u64,
+    /// The latest arrival of a frame that a [`NetworkFault::Delay`] has delayed.
+    pub delayed_until_us: u64,
+    /// The time at which the check of convergence stopped a minority.
+    pub minority_stop_us: Option<u64>,
     /// Whether any disk may have a trust level other than trusted.
     pub has_untrusted_disks: bool,
     /// The machines whose wall clock has ever jumped.

@@ -55,6 +55,8 @@ impl Simulation {
                     let link = self.network.get_path(sender, receiver);
                     link.slow_until_us = now_us + duration_us;
                     link.extra_delay_us = self.random.draw_log_uniform(10_000..=1_500_000);
+                    let arrival_us = link.slow_until_us + link.extra_delay_us;
+                    self.faults.delayed_until_us = self.faults.delayed_until_us.max(arrival_us);
                 }
             }
             NetworkFault::FrameLoss => {

@@ -90,12 +90,16 @@ impl Simulation {
         // A switch ends the promise of strictness.
         let is_strict =
             self.scenario.is_strictly_serializable && !self.monitor.has_switched_under_load;
+        // While a minority is stopped, every majority can depend on a delayed link.
+        let outage_us = (self.faults.minority_stop_us)
+            .map(|stop_us| [stop_us, self.faults.delayed_until_us])
+            .filter(|[start_us, end_us]| start_us < end_us);
         let options = CheckOptions {
+            outage_us,
             step_limit: Some(STEP_LIMIT),
             transaction_method: TransactionMethod::Search,
             is_strict,
-            max_expiry_delay_us: (is_strict && !self.monitor.has_sealed_under_load)
-                .then_some(MAX_EXPIRY_DELAY_US),
+            max_expiry_delay_us: is_strict.then_some(MAX_EXPIRY_DELAY_US),
             ..CheckOptions::default()
         };
         let report = check_history(&self.clients.history, &options);
