@@ -18,6 +18,8 @@ const TARGET_INCREASE_MS_PER_S: f64 = 2.0;
 /// The most that one finished expiry adds to the limit, and subtracts from it.
 const MAX_INCREASE: f64 = 2.0;
 const MAX_DECREASE: f64 = 0.75;
+/// The fewest runs of the timer over which the limit is started. Holds that start together make one long cycle.
+const RUNS_PER_LIMIT: usize = 25;
 /// After this time an expiry counts as finished. One that waits for a stalled range must not keep the others from starting.
 const MAX_DURATION_US: u64 = 1_500_000;
 
@@ -70,7 +72,8 @@ impl HoldPacing {
         let target_ms = TARGET_DELAY_MS + TARGET_INCREASE_MS_PER_S * late_ms as f64 / 1e3;
         let change = (MAX_INCREASE * (1.0 - f64::from(delay_ms) / target_ms)).max(-MAX_DECREASE);
         self.limit = (self.limit + change * finished_count as f64).max(MIN_LIMIT);
-        let room = (self.limit as usize).saturating_sub(self.in_flight.len());
+        let limit = self.limit as usize;
+        let room = limit.saturating_sub(self.in_flight.len()).min(limit.div_ceil(RUNS_PER_LIMIT));
         let holds =
             Vec::from_iter(self.waiting.drain(..room.min(max_count).min(self.waiting.len())));
         self.in_flight.extend(holds.iter().map(|(_, entry)| (entry.clone(), now_us)));
