@@ -59,6 +59,6 @@ The simulator catches each of the 15 mutants: 13 within 150 seeds of the family 
 
 - Seed 1928 reported a cursor that expired without a purge. The monitor had missed the purge's short epoch. The check now uses a counter of the nodes.
 - Seeds 863 and 1408 required a hold to expire within 3 s, although delays and the stop of a minority at the end of the load left its range without a majority. In 863 the ranges had sealed under load,
-  and the checker now drops that bound, and only that, after such a seal. In 1408 only the configuration log had sealed, so a deadline just after the load can still give that false alarm.
+  and the checker now drops that bound, and only that, after such a seal. In 1408 only the configuration log had sealed, so a deadline just after the load could still give that false alarm. [The review](review-of-watches-and-backups.md) replaced this change.
 
 A mutant that applies a new offset to earlier horizons survived 300 seeds, because its window is one horizon wide; the clock's property test covers that rule. No model check covers watches.
