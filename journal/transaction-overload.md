@@ -21,6 +21,7 @@ average of 100 to 300, so differences under 20% are noise. The last row also has
 | Retries pass the window; a past delay slows the growth | 4,939 | 4,000 to 6,200 | 2,939 | 1,194, 1,107, 1,142 |
 | Open attempts are not shed | 5,945 | 5,700 to 7,600 | 2,935 | |
 
+The p99 before the burst was 268 and 295 ms without the windows, and 268, 287, 319 and 281 ms with them.
 The failures after the burst are in its first second. The p99 is back under 400 ms in the third. Twelve keys at 5,000/s kept 1,100 to 1,200/s with the third row's build.
 
 With rates that rise every 4 s, the last build answered 5,960 of 6,000/s, 6,164 of 7,000/s and 5,206 of 8,000/s. The first answered 5,892, 1,460 and 241.
