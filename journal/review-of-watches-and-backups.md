@@ -40,7 +40,7 @@ Both seeds, 863 and 1408 of `watches`, have that overlap, and fail with the old 
 
 Now only a hold whose 3 s overlap that outage counts them from its end. Every other hold, and every run without the overlap, has the old bound.
 The first attempt ended the outage with the delays. In 400 seeds of `holds`, all forced to draw `transaction-order`, seeds 477 and 605 then failed, which is find 2.
-So the outage lasts until the last epoch that opens without the minority. The duration of that recovery is bounded only by the check of progress.
+So the outage lasts until the last epoch that opens without the minority. Forced seeds 400 to 699 then pass, as do 863 and 1408. The duration of that recovery is bounded only by the check of progress.
 
 Other changed checks: the count of purges by the nodes' counters (`15ffa6cd`) still requires a purge for an expired cursor. `d8d3a704` changed a new script from a count of keys to the presence of two keys; the mirror's final comparison remains.
 
