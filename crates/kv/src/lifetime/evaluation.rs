@@ -35,7 +35,9 @@ pub(crate) fn evaluate_lifetime_operation<'a>(
         Err(status) => (WriteResult { status, ..result }, None),
         Ok(None) => (result, None),
         Ok(Some((value, lifetime))) => {
-            result.version = state.version.saturating_add(1);
+            if !matches!(operation, LifetimeOperation::CorrectDeadline { .. }) {
+                result.version = state.version.saturating_add(1);
+            }
             buffer.clear();
             buffer.extend_from_slice(value.unwrap_or_default());
             let record = KeyRecord::new(stamp_s, result.version, value.map(|_| &buffer[..]));
@@ -71,6 +73,13 @@ fn compute_content<'a>(
             require(*value_hash == state.value.map(xxh3_64), WriteStatus::NotFound)?;
             require(passed_ms.is_none_or(has_passed), WriteStatus::ConditionFailed)?;
             end_hold(hold_id, passed_ms.map_or(HoldEnd::Released, |_| HoldEnd::Expired))
+        }
+        &LifetimeOperation::CorrectDeadline { early_ms, corrected_ms } => {
+            let early =
+                current.filter(|_| has_passed(early_ms)).ok_or(WriteStatus::ConditionFailed)?;
+            let create_lifetime =
+                if state.lifetime.is_hold() { Lifetime::Hold } else { Lifetime::Expiring };
+            (state.value, create_lifetime(Deadline { unix_ms: corrected_ms, ..early }))
         }
         _ if state.lifetime.is_hold() => return Err(WriteStatus::KeyIsHold),
         LifetimeOperation::DeleteIfPresent => {

@@ -100,6 +100,14 @@ pub enum LifetimeOperation {
         /// [`RECEIPT_PREFIX`](crate::RECEIPT_PREFIX), and what a retry needs to repeat the reply.
         receipt: Bytes,
     },
+    /// Only from the node's timer: moves a deadline that precedes the end of its duration. The version stays, because the
+    /// writer may hold it for a compare-and-swap. It is idempotent, so a command stores no request record.
+    CorrectDeadline {
+        /// The stored deadline. Another one, or none, gives `ConditionFailed`.
+        early_ms: u64,
+        /// The new deadline.
+        corrected_ms: u64,
+    },
 }
 
 impl From<LifetimeOperation> for Operation {
@@ -115,12 +123,12 @@ impl Operation {
         if let Self::Lifetime(operation) = self { Some(operation) } else { None }
     }
 
-    /// Returns whether this is the expiry of a key or of a hold.
+    /// Returns whether this is the expiry of a key or of a hold, or the correction of a deadline.
     pub fn is_expiry(&self) -> bool {
-        use LifetimeOperation::{Expire, ReturnHold};
+        use LifetimeOperation::{CorrectDeadline, Expire, ReturnHold};
         matches!(
             self.find_lifetime_operation(),
-            Some(Expire { .. } | ReturnHold { passed_ms: Some(_), .. })
+            Some(CorrectDeadline { .. } | Expire { .. } | ReturnHold { passed_ms: Some(_), .. })
         )
     }
 
@@ -206,6 +214,7 @@ impl LifetimeOperation {
             Self::SetExpiry { .. }
             | Self::GetLifetime
             | Self::DeleteIfPresent
+            | Self::CorrectDeadline { .. }
             | Self::Expire { .. } => [0, 0],
         }
     }

@@ -291,7 +291,7 @@ impl<'a> PayloadView<'a> {
             (command.id, matches!(command.operation, OperationView::Resolve))
         };
         match self {
-            Self::Command(command) if command.operation.is_key_expiry() => SmallVec::new(),
+            Self::Command(command) if command.operation.is_timer_command() => SmallVec::new(),
             Self::Command(command) => smallvec![get_id(command)],
             Self::Batch(batch) => batch.steps[..batch.recorded_step_count]
                 .iter()
@@ -342,10 +342,10 @@ impl<'a> OperationView<'a> {
         if let Self::Change(change) = self { Some(change) } else { None }
     }
 
-    /// Returns whether this is the timer's delete, which ignores its request ID.
+    /// Returns whether this is the timer's delete or correction, which ignores its request ID.
     #[inline]
-    pub fn is_key_expiry(&self) -> bool {
-        matches!(self, Self::Change(Change::Lifetime(operation)) if matches!(**operation, LifetimeOperation::Expire { .. }))
+    pub fn is_timer_command(&self) -> bool {
+        matches!(self, Self::Change(Change::Lifetime(operation)) if matches!(**operation, LifetimeOperation::Expire { .. } | LifetimeOperation::CorrectDeadline { .. }))
     }
 
     /// Returns whether a batch ends after a step with this operation and `status`.

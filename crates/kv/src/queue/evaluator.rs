@@ -80,6 +80,8 @@ pub struct EntryEvaluation {
     pub(super) effect: Option<PartEffect>,
     /// The state after each change of the key.
     pub(crate) changes: SmallVec<[ReadResult; 1]>,
+    /// Whether the change has left the version, as the correction of a deadline does. Watches do not report it.
+    pub(crate) keeps_version: bool,
     /// In the order of the request IDs, each with its index in the entry.
     id_uses: SmallVec<[(IdBytes, usize, IdUse); 1]>,
     /// Only beyond the cursor.
@@ -443,6 +445,7 @@ impl StepExecutor<'_> {
         };
         let (result, record) = evaluate_change(change, state, 0, &mut buffer);
         if let Some(record) = record {
+            self.evaluation.keeps_version = record.version == self.state.version;
             self.state = record.into();
             self.evaluation.changes.push(self.state.clone());
         }

@@ -75,7 +75,7 @@ impl Store {
         let CommandTime { horizon_s, origin_s: time_s, .. } = time;
         let position = self.keys.get_map().find_position(command.key);
         match &command.operation {
-            OperationView::Change(change) if command.operation.is_key_expiry() => {
+            OperationView::Change(change) if command.operation.is_timer_command() => {
                 self.execute_change(command.key, change, position, horizon_s, sink)
             }
             OperationView::Change(change) => {
@@ -320,11 +320,14 @@ impl Store {
         sink: &mut dyn ApplySink,
     ) -> WriteResult {
         let mut buffer = ValueBuffer::default();
-        let (result, record) =
-            evaluate_change(change, self.keys.get_state(position), stamp_s, &mut buffer);
+        let state = self.keys.get_state(position);
+        let old_version = state.version;
+        let (result, record) = evaluate_change(change, state, stamp_s, &mut buffer);
         if let Some(record) = record {
             self.keys.put(position, key, record);
-            sink.push_change(KeyChange { key, value: record.value, version: record.version });
+            if record.version != old_version {
+                sink.push_change(KeyChange { key, value: record.value, version: record.version });
+            }
         }
         result
     }

@@ -172,7 +172,7 @@ impl Store {
         horizon_s: u32,
         sink: &mut dyn ApplySink,
     ) {
-        for state in &evaluation.changes {
+        for state in evaluation.changes.iter().filter(|_| !evaluation.keeps_version) {
             sink.push_change(KeyChange {
                 key,
                 value: state.value.as_deref(),

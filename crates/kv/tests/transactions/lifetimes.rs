@@ -145,6 +145,28 @@ fn check_schedule(steps: &[(Operation, WriteStatus, Option<u64>)]) -> Store {
 }
 
 #[test]
+fn correction_moves_only_its_deadline_and_keeps_the_version() {
+    let correct_deadline = |early_ms, corrected_ms| {
+        LifetimeOperation::CorrectDeadline { early_ms, corrected_ms }.into()
+    };
+    for creation in [create_put(Expiry::from_ttl_ms(500)), create_hold("h")] {
+        let original = check_schedule(&[(creation.clone(), Applied, Some(1500))]);
+        let store = check_schedule(&[
+            (correct_deadline(1500, 9000), ConditionFailed, None),
+            (creation, Applied, Some(1500)),
+            (correct_deadline(1499, 9000), ConditionFailed, Some(1500)),
+            (correct_deadline(1500, 9000), Applied, Some(9000)),
+            (correct_deadline(1500, 9500), ConditionFailed, Some(9000)),
+        ]);
+        let [before, after] = [&original, &store].map(|store| {
+            let state = store.get(KEY.as_bytes());
+            (state.value, state.version, state.lifetime.is_hold(), count_records(store))
+        });
+        assert_eq!(after, before);
+    }
+}
+
+#[test]
 fn counter_keeps_its_deadline_and_a_put_removes_it() {
     check_schedule(&[
         (create_put(Expiry::from_ttl_ms(500)), Applied, Some(1500)),

@@ -2,19 +2,24 @@
 //!
 //! An origin whose machine was paused has an old time until its next readings, and cannot see that. Its deadlines are early by
 //! the pause. So a key expires only once its duration has elapsed for a majority of the members, each counting from the time
-//! at which it appended the write. Nothing here is durable.
+//! at which it appended the write. Nothing here is durable, so the timer also logs a later deadline.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 
+use bytes::Bytes;
 use epochkv_kv::Deadline;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The time from a deadline to the earliest start of its expiry. A measurement that ends within it can be dropped.
 pub(crate) const EXPIRY_DELAY_MS: u64 = 50;
+/// A deadline that a measurement outlasts by more than this is corrected. A write's usual transit must not cause a further write.
+pub(crate) const MAX_UNCORRECTED_EXCESS_MS: u64 = 500;
 /// The time until a measurement is compared with its deadline. A paused origin has new readings by then.
 const COMPARISON_DELAY_MS: u64 = 2_000;
 /// It bounds the memory to about 35 MiB.
 const MAX_MEASUREMENT_COUNT: usize = 1 << 18;
+/// It exceeds the deadlines that a resumed node sets until it has new readings.
+pub(crate) const MAX_EARLY_KEY_COUNT: usize = 1 << 16;
 
 /// The hash of a key, or of a key and the ID of its extended hold, and the Unix time of the deadline.
 type MeasurementId = (u64, u64);
@@ -23,8 +28,10 @@ type MeasurementId = (u64, u64);
 pub(crate) struct Durations {
     /// The monotonic time at which each duration has elapsed.
     ends_ms: BTreeMap<MeasurementId, u64>,
-    /// The new entries of `ends_ms`, each with the monotonic time of its comparison.
-    comparisons: VecDeque<(u64, MeasurementId)>,
+    /// The new entries of `ends_ms`, each with the monotonic time of its comparison and its key.
+    comparisons: VecDeque<(u64, MeasurementId, Bytes)>,
+    /// The keys whose deadlines may need a correction.
+    early_keys: VecDeque<Bytes>,
     /// The other entries, by their *excess*: the milliseconds by which they outlast their deadlines.
     kept_by_excess: BTreeSet<(u64, MeasurementId)>,
     /// The same entries by their ends, each with its excess.
@@ -54,17 +61,24 @@ impl Durations {
         let id = (hash_subject(key, extended_hold_id), unix_ms);
         if let btree_map::Entry::Vacant(entry) = self.ends_ms.entry(id) {
             entry.insert(monotonic_ms + ttl_ms + 1);
-            self.comparisons.push_back((monotonic_ms + COMPARISON_DELAY_MS, id));
+            self.comparisons.push_back((
+                monotonic_ms + COMPARISON_DELAY_MS,
+                id,
+                Bytes::copy_from_slice(key),
+            ));
         }
     }
 
     /// Keeps only the measurements that outlast the delay after their deadlines. `unix_ms` is the present time.
     pub fn remove_finished_measurements(&mut self, monotonic_ms: u64, unix_ms: u64) {
-        while let Some((_, id)) =
-            self.comparisons.pop_front_if(|(due_ms, _)| *due_ms <= monotonic_ms)
+        while let Some((_, id, key)) =
+            self.comparisons.pop_front_if(|(due_ms, ..)| *due_ms <= monotonic_ms)
         {
             let end_ms = self.ends_ms[&id];
             let excess_ms = (unix_ms + end_ms).saturating_sub(monotonic_ms + id.1);
+            if excess_ms > MAX_UNCORRECTED_EXCESS_MS {
+                self.add_early_key(key);
+            }
             if excess_ms > EXPIRY_DELAY_MS {
                 self.kept_by_excess.insert((excess_ms, id));
                 self.kept_by_end.insert((end_ms, id), excess_ms);
@@ -79,6 +93,16 @@ impl Durations {
             self.kept_by_excess.remove(&(excess_ms, id));
             self.ends_ms.remove(&id);
         }
+    }
+
+    pub fn add_early_key(&mut self, key: Bytes) {
+        if self.early_keys.len() < MAX_EARLY_KEY_COUNT {
+            self.early_keys.push_back(key);
+        }
+    }
+
+    pub fn take_early_key(&mut self) -> Option<Bytes> {
+        self.early_keys.pop_front()
     }
 
     /// Returns the monotonic time at which the measurement of `deadline_ms` on `key` ends, and those of the extensions of

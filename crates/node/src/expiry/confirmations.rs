@@ -5,11 +5,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
+use bytes::Bytes;
 use epochkv_consensus::{NodeId, RangeId};
 use epochkv_kv::{ExpiringKey, Hold, ReadResult};
 use rustc_hash::FxHashMap;
 
-use crate::clock::durations::EXPIRY_DELAY_MS;
+use crate::clock::durations::{EXPIRY_DELAY_MS, MAX_UNCORRECTED_EXCESS_MS};
 use crate::context::NodeContext;
 use crate::format::{DurationMessage, DurationQuery, PeerMessage};
 use crate::range::RangeTable;
@@ -17,17 +18,40 @@ use crate::transactions::Views;
 
 /// The time after which the members that have not answered are asked again.
 const QUERY_INTERVAL_US: u64 = 250_000;
+/// The time for which a correction waits for further answers, which can shorten it.
+const CORRECTION_DELAY_US: u64 = 1_000_000;
+/// The time after which a key without the answers of a majority makes room for those of other ranges.
+const MAJORITY_TIMEOUT_US: u64 = 5_000_000;
+
+/// Why the members are asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Expiry,
+    /// This node's measurement outlasts the stored deadline. A restart or a move would lose that evidence.
+    Correction,
+}
+
+/// What follows from the answers.
+pub(super) enum Decision {
+    Expire(ReadResult),
+    /// The deadline has changed, or no majority has answered.
+    SkipExpiry,
+    /// The measurements of a majority have ended by this Unix time in milliseconds.
+    Correct(u64),
+}
 
 #[derive(Debug)]
 struct Candidate {
     range: RangeId,
     entry: ExpiringKey,
+    purpose: Purpose,
+    start_us: u64,
     /// For each member that has answered, a time of this node's monotonic clock by which its measurement ends.
     ends_us: Vec<(NodeId, u64)>,
     next_query_us: u64,
 }
 
-/// The keys that this node is about to expire.
+/// The keys that this node is about to expire, or whose deadlines it is about to correct.
 #[derive(Debug, Default)]
 pub(crate) struct Confirmations {
     candidates: FxHashMap<u64, Candidate>,
@@ -36,6 +60,19 @@ pub(crate) struct Confirmations {
     /// The candidates with a new answer.
     answered: BTreeSet<u64>,
     last_token: u64,
+    /// The candidates with [`Purpose::Correction`].
+    correction_count: usize,
+}
+
+fn find_state(
+    range: RangeId,
+    key: &[u8],
+    views: &Views,
+    ranges: &RangeTable,
+) -> Option<ReadResult> {
+    let store = ranges.find(range)?.data.durable.state.find_store();
+    let store = store.filter(|store| !store.is_expiry_paused())?;
+    Some(views.find_cursor_state(range, key).unwrap_or_else(|| store.get(key)))
 }
 
 /// Returns the state of the key of `entry` in `range`, if it has the deadline of `entry`.
@@ -45,9 +82,7 @@ pub(super) fn find_current_state(
     views: &Views,
     ranges: &RangeTable,
 ) -> Option<ReadResult> {
-    let store = ranges.find(range)?.data.durable.state.find_store();
-    let store = store.filter(|store| !store.is_expiry_paused())?;
-    let state = views.find_cursor_state(range, &entry.key).unwrap_or_else(|| store.get(&entry.key));
+    let state = find_state(range, &entry.key, views, ranges)?;
     (state.lifetime.find_deadline()?.unix_ms == entry.deadline_ms).then_some(state)
 }
 
@@ -57,6 +92,16 @@ fn get_remaining_ms(entry: &ExpiringKey, state: &ReadResult, context: &NodeConte
     let hold_id = hold.as_ref().map(|(hold, _)| &hold.hold_id[..]);
     let end_ms = context.durations.find_end_ms(&entry.key, hold_id, entry.deadline_ms);
     end_ms.unwrap_or(0).saturating_sub(context.get_time_us() / 1000)
+}
+
+/// Returns the Unix time, unless the clocks disagree or have just jumped. A correction would make such an error permanent.
+fn find_steady_time_ms(context: &NodeContext) -> Option<u64> {
+    let (clock, wall_ms, now_us) =
+        (context.get_wall_clock(), context.get_wall_ms(), context.get_time_us());
+    let earliest_ms = clock.find_time_bounds(wall_ms, now_us)?.earliest_ms;
+    clock
+        .find_undelayed_ms(wall_ms, now_us)
+        .filter(|&unix_ms| unix_ms <= earliest_ms + MAX_UNCORRECTED_EXCESS_MS)
 }
 
 impl Candidate {
@@ -79,8 +124,11 @@ impl Candidate {
 }
 
 impl Confirmations {
-    pub fn count_keys(&self) -> usize {
-        self.candidates.len()
+    pub(super) fn count_keys(&self, purpose: Purpose) -> usize {
+        match purpose {
+            Purpose::Expiry => self.candidates.len() - self.correction_count,
+            Purpose::Correction => self.correction_count,
+        }
     }
 
     /// Returns the monotonic time by which [`Self::take_finished_keys`] must run.
@@ -88,22 +136,50 @@ impl Confirmations {
         self.visits.peek().map(|&Reverse((time_us, _))| time_us)
     }
 
-    pub fn add_key(&mut self, range: RangeId, entry: ExpiringKey) {
+    /// Adds `key` for a correction, if this node has a replica in which it has a deadline.
+    pub(super) fn add_early_key(
+        &mut self,
+        key: Bytes,
+        views: &Views,
+        ranges: &RangeTable,
+        now_us: u64,
+    ) {
+        if let Some(range) = ranges.find_id_by_key(&key)
+            && let Some(state) = find_state(range, &key, views, ranges)
+            && let Some(deadline) = state.lifetime.find_deadline()
+        {
+            self.add_key(
+                range,
+                ExpiringKey { deadline_ms: deadline.unix_ms, key },
+                Purpose::Correction,
+                now_us,
+            );
+        }
+    }
+
+    pub(super) fn add_key(
+        &mut self,
+        range: RangeId,
+        entry: ExpiringKey,
+        purpose: Purpose,
+        start_us: u64,
+    ) {
         self.last_token += 1;
-        let candidate = Candidate { range, entry, ends_us: Vec::new(), next_query_us: 0 };
+        self.correction_count += usize::from(purpose == Purpose::Correction);
+        let candidate =
+            Candidate { range, entry, purpose, start_us, ends_us: Vec::new(), next_query_us: 0 };
         self.candidates.insert(self.last_token, candidate);
         self.visits.push(Reverse((0, self.last_token)));
     }
 
-    /// Sends the queries that are due at the Unix time `passed_ms`. Returns the keys that may expire now, each with its state,
-    /// and those whose deadline has changed, without one.
-    pub fn take_finished_keys(
+    /// Sends the queries that are due at the Unix time `passed_ms`. Returns the keys that need no further answer.
+    pub(super) fn take_finished_keys(
         &mut self,
         passed_ms: u64,
         views: &Views,
         ranges: &RangeTable,
         context: &mut NodeContext,
-    ) -> Vec<(ExpiringKey, Option<ReadResult>)> {
+    ) -> Vec<(ExpiringKey, Decision)> {
         let (now_us, own_id) = (context.get_time_us(), context.get_own_id());
         let mut tokens = std::mem::take(&mut self.answered);
         while let Some(&Reverse((time_us, token))) = self.visits.peek()
@@ -116,9 +192,10 @@ impl Confirmations {
         for token in tokens {
             let Some(candidate) = self.candidates.get_mut(&token) else { continue };
             let state = find_current_state(candidate.range, &candidate.entry, views, ranges);
-            if let Some((state, range)) = state.as_ref().zip(ranges.find(candidate.range)) {
+            let mut decision = None;
+            if let Some((state, range)) = state.zip(ranges.find(candidate.range)) {
                 let members = &range.data.nodes;
-                let remaining_ms = get_remaining_ms(&candidate.entry, state, context);
+                let remaining_ms = get_remaining_ms(&candidate.entry, &state, context);
                 candidate.record_answer(own_id, remaining_ms, now_us);
                 if candidate.next_query_us <= now_us {
                     candidate.next_query_us = now_us + QUERY_INTERVAL_US;
@@ -129,18 +206,49 @@ impl Confirmations {
                         queries.entry(member).or_default().push(query.clone());
                     }
                 }
-                let Some(end_us) = candidate.find_majority_end_us(members) else { continue };
-                let delay_ms =
-                    (candidate.entry.deadline_ms + EXPIRY_DELAY_MS).saturating_sub(passed_ms);
-                let start_us = end_us.max(now_us.saturating_add(delay_ms.saturating_mul(1000)));
-                if start_us > now_us {
-                    if start_us < candidate.next_query_us {
-                        self.visits.push(Reverse((start_us, token)));
+                let waited_us = now_us - candidate.start_us;
+                match (candidate.find_majority_end_us(members), candidate.purpose) {
+                    (None, _) if waited_us < MAJORITY_TIMEOUT_US => continue,
+                    (None, Purpose::Expiry) => {}
+                    (None, Purpose::Correction) => {
+                        context.durations.add_early_key(candidate.entry.key.clone())
                     }
-                    continue;
+                    (Some(end_us), Purpose::Expiry) => {
+                        let delay_ms = (candidate.entry.deadline_ms + EXPIRY_DELAY_MS)
+                            .saturating_sub(passed_ms);
+                        let start_us =
+                            end_us.max(now_us.saturating_add(delay_ms.saturating_mul(1000)));
+                        if start_us > now_us {
+                            if start_us < candidate.next_query_us {
+                                self.visits.push(Reverse((start_us, token)));
+                            }
+                            continue;
+                        }
+                        decision = Some(Decision::Expire(state));
+                    }
+                    (Some(end_us), Purpose::Correction) => {
+                        let Some(unix_ms) = find_steady_time_ms(context) else { continue };
+                        let end_ms = unix_ms + end_us.saturating_sub(now_us).div_ceil(1000);
+                        if end_us > now_us
+                            && end_ms > candidate.entry.deadline_ms + MAX_UNCORRECTED_EXCESS_MS
+                        {
+                            if waited_us < CORRECTION_DELAY_US
+                                && !members.iter().all(|&member| candidate.has_answer(member))
+                            {
+                                continue;
+                            }
+                            decision = Some(Decision::Correct(end_ms));
+                        }
+                    }
                 }
             }
-            finished.extend(self.candidates.remove(&token).map(|removed| (removed.entry, state)));
+            let Candidate { entry, purpose, .. } =
+                self.candidates.remove(&token).expect("the candidate was found");
+            match purpose {
+                Purpose::Expiry => decision = decision.or(Some(Decision::SkipExpiry)),
+                Purpose::Correction => self.correction_count -= 1,
+            }
+            finished.extend(decision.map(|decision| (entry, decision)));
         }
         let boot = context.get_boot();
         for (member, queries) in queries {

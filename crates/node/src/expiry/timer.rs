@@ -4,7 +4,7 @@
 //! a lost request, a switch and a restart need no rule. A *run* covers the keys that have become due since the last one. A
 //! *sweep* covers all overdue keys, in as many runs as their limits need.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use epochkv_consensus::RangeId;
@@ -16,8 +16,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::TIMER_TOKEN_FLAG;
-use super::confirmations::{Confirmations, find_current_state};
+use super::confirmations::{Confirmations, Decision, Purpose, find_current_state};
 use super::pacing::HoldPacing;
+use crate::clock::durations::MAX_EARLY_KEY_COUNT;
 use crate::context::NodeContext;
 use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
@@ -26,6 +27,8 @@ use crate::{Request, Response};
 
 /// How long before its deadline a key is selected. The round trip of its confirmation then does not delay its expiry.
 const LOOKAHEAD_MS: u64 = 300;
+/// The most corrections in flight. It bounds the writes that they add while every write arrives late.
+const MAX_CORRECTION_COUNT: usize = 256;
 /// The shortest time between two runs.
 const MIN_RUN_INTERVAL_US: u64 = 10_000;
 /// The time from the end of a sweep to the next one.
@@ -46,9 +49,13 @@ pub(crate) struct ExpiryTimer {
     pacing: HoldPacing,
     /// The keys of the unanswered requests, by token.
     running: FxHashMap<u64, ExpiringKey>,
+    /// The keys of the unanswered corrections with their new deadlines, by token.
+    corrections: FxHashMap<u64, ExpiringKey>,
+    /// The keys that this node has corrected. It expires them out of turn, because a resumed member can distrust its time.
+    corrected: BTreeSet<ExpiringKey>,
     /// The keys of the answered requests, each with the monotonic time from which it may expire again.
     answered: VecDeque<(u64, ExpiringKey)>,
-    /// The keys in `pacing`, `confirmations`, `running` and `answered`.
+    /// The keys that `confirmations` has for an expiry, and those in `pacing`, `running` and `answered`.
     started: FxHashSet<ExpiringKey>,
     last_token: u64,
     /// Where the last run has reached its limits, and a sweep continues. Keys that cannot expire must not keep the later ones from it.
@@ -80,6 +87,12 @@ impl ExpiryTimer {
         if let Some(unix_ms) = parts.context.get_wall_clock().find_undelayed_ms(wall_ms, now_us) {
             parts.context.durations.remove_finished_measurements(now_us / 1000, unix_ms);
         }
+        while self.corrections.len() + self.confirmations.count_keys(Purpose::Correction)
+            < MAX_CORRECTION_COUNT
+            && let Some(key) = parts.context.durations.take_early_key()
+        {
+            self.confirmations.add_early_key(key, views, parts.ranges, now_us);
+        }
         let clock = parts.context.get_wall_clock();
         while let Some((_, key)) = self.answered.pop_front_if(|(until_us, _)| *until_us <= now_us) {
             self.started.remove(&key);
@@ -110,23 +123,26 @@ impl ExpiryTimer {
                 let state = find_current_state(range, &key, views, parts.ranges);
                 match state.is_some_and(|state| Hold::from_state(&state).is_some()) {
                     true => self.pacing.add_hold(range, key),
-                    false => self.confirmations.add_key(range, key),
+                    false => self.confirmations.add_key(range, key, Purpose::Expiry, now_us),
                 }
             }
             let delay_ms = parts.requests.get_transaction_delay_ms();
             for (range, key) in
                 self.pacing.take_holds(MAX_RUN_REQUEST_COUNT, delay_ms, passed_ms, now_us)
             {
-                self.confirmations.add_key(range, key);
+                self.confirmations.add_key(range, key, Purpose::Expiry, now_us);
             }
             (self.horizon_ms, self.last_run_us) = (horizon_ms, now_us);
         }
-        for (key, state) in
+        for (key, decision) in
             self.confirmations.take_finished_keys(passed_ms, views, parts.ranges, parts.context)
         {
-            match state {
-                Some(state) => self.start_expiry(key, &state, id_time_ms, parts),
-                None => {
+            match decision {
+                Decision::Expire(state) => self.start_expiry(key, &state, id_time_ms, parts),
+                Decision::Correct(corrected_ms) => {
+                    self.start_correction(key, corrected_ms, id_time_ms, parts)
+                }
+                Decision::SkipExpiry => {
                     self.pacing.finish_hold(&key, false);
                     self.answered.push_back((now_us + REPETITION_DELAY_US, key));
                 }
@@ -151,11 +167,21 @@ impl ExpiryTimer {
         // Expiries pass admission control, so they must leave most of the router's table to the clients.
         let max_running_count = context.get_settings().max_pending_requests.div_ceil(4);
         let max_key_count = max_running_count
-            .saturating_sub(self.running.len() + self.confirmations.count_keys())
+            .saturating_sub(self.running.len() + self.confirmations.count_keys(Purpose::Expiry))
             .saturating_sub(self.pacing.get_waiting_count())
             .min(MAX_RUN_REQUEST_COUNT);
         let started = &mut self.started;
         let mut run = Run { horizon_ms, started, max_key_count, entry_count: 0, keys: Vec::new() };
+        while !run.is_full()
+            && self.corrected.first().is_some_and(|entry| entry.deadline_ms <= horizon_ms)
+            && let Some(entry) = self.corrected.pop_first()
+        {
+            if let Some(id) = ranges.find_id_by_key(&entry.key)
+                && run.started.insert(entry.clone())
+            {
+                run.keys.push((id, entry));
+            }
+        }
         let cursor = self.sweep_cursor.take();
         let is_sweep = cursor.is_some() || context.get_time_us() >= self.next_sweep_us;
         if is_sweep {
@@ -192,6 +218,35 @@ impl ExpiryTimer {
         run.keys
     }
 
+    /// Returns the token and the request ID of a new request.
+    fn create_identity(&mut self, id_time_ms: u64, context: &NodeContext) -> (u64, Bytes) {
+        self.last_token += 1;
+        let token = self.last_token | TIMER_TOKEN_FLAG;
+        let identity = [context.get_own_id().0.into(), context.get_boot().0, token];
+        let random = xxh3_128(identity.map(u64::to_le_bytes).as_flattened());
+        (token, format_request_id(id_time_ms, random))
+    }
+
+    fn start_correction(
+        &mut self,
+        entry: ExpiringKey,
+        corrected_ms: u64,
+        id_time_ms: u64,
+        parts: &mut NodeParts,
+    ) {
+        let (token, request_id) = self.create_identity(id_time_ms, parts.context);
+        let operation =
+            LifetimeOperation::CorrectDeadline { early_ms: entry.deadline_ms, corrected_ms }.into();
+        let request = Request::Write(Command { key: entry.key.clone(), request_id, operation });
+        self.corrections.insert(token, ExpiringKey { deadline_ms: corrected_ms, ..entry });
+        parts.requests.start_request(
+            request,
+            Caller::Component { token },
+            parts.ranges,
+            parts.context,
+        );
+    }
+
     fn start_expiry(
         &mut self,
         entry: ExpiringKey,
@@ -199,12 +254,8 @@ impl ExpiryTimer {
         id_time_ms: u64,
         parts: &mut NodeParts,
     ) {
-        self.last_token += 1;
-        let (token, context) = (self.last_token | TIMER_TOKEN_FLAG, &*parts.context);
-        let identity = [context.get_own_id().0.into(), context.get_boot().0, token];
-        let random = xxh3_128(identity.map(u64::to_le_bytes).as_flattened());
-        let (key, request_id) = (entry.key.clone(), format_request_id(id_time_ms, random));
-        let passed_ms = entry.deadline_ms;
+        let (token, request_id) = self.create_identity(id_time_ms, parts.context);
+        let (key, passed_ms) = (entry.key.clone(), entry.deadline_ms);
         let request = match Hold::from_state(state) {
             Some((hold, _)) => {
                 let hold_id = hold.hold_id.clone();
@@ -232,6 +283,19 @@ impl ExpiryTimer {
     }
 
     pub fn handle_response(&mut self, answer: InternalResponse, context: &mut NodeContext) {
+        if let Some(entry) = self.corrections.remove(&answer.token) {
+            match answer.response {
+                Response::Write(result) if result.status == WriteStatus::Applied => {
+                    context.count_event("deadline_corrected");
+                    if self.corrected.len() < MAX_EARLY_KEY_COUNT {
+                        self.corrected.insert(entry);
+                    }
+                }
+                Response::Write(_) => {}
+                _ => context.durations.add_early_key(entry.key),
+            }
+            return;
+        }
         let key = self.running.remove(&answer.token).expect("each request has one answer");
         context.count_event(match answer.response {
             Response::Write(result) if result.status == WriteStatus::Applied => "key_expired",

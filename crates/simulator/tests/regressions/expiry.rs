@@ -492,21 +492,72 @@ fn stop_of_both_clocks_shortens_no_hold_although_a_minority_restarts() {
     }
 }
 
-/// A known issue: the measurements are volatile, so the hold expires 8 s early, although only one node is down at a time.
+/// Returns a rolling restart, and a kill of all nodes, each from 4 s after [`RESUME_MS`].
+fn list_restarts() -> [Script; 2] {
+    let rolling = (1..=4).flat_map(|node| {
+        inject_fault(
+            RESUME_MS + 1_000 + 3_000 * u64::from(node),
+            &[node],
+            NodeFault::PowerLoss,
+            300,
+        )
+    });
+    [rolling.collect(), inject_fault(RESUME_MS + 4_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 300)]
+}
+
+#[test]
+fn stop_of_both_clocks_shortens_no_hold_through_restarts() {
+    let extension = HoldAction::Extend { hold_id: get_first_hold_id(), ttl_ms: 30_000 };
+    let extended_hold = [
+        create_hold(CREATION_MS, 0, RESUME_MS - CREATION_MS + 24_000),
+        send_hold_request(RESUME_MS + 1, 0, "extend", extension),
+    ];
+    for requests in [create_hold(RESUME_MS + 1, 0, 30_000), extended_hold.concat()] {
+        for protocol in PROTOCOLS {
+            for restarts in list_restarts() {
+                let reads = poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000);
+                let report = run_script(
+                    protocol.clone(),
+                    &[pause_machine(8_000), requests.clone(), restarts, reads],
+                );
+                assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
+            }
+        }
+    }
+}
+
+#[test]
+fn corrected_deadline_keeps_the_version_and_outlasts_restarts() {
+    for protocol in PROTOCOLS {
+        for restarts in list_restarts() {
+            let script = [
+                pause_machine(8_000),
+                send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(30_000)),
+                restarts,
+                poll_key("lock", RESUME_MS + 20_000..RESUME_MS + 34_000),
+            ];
+            let report = run_script(protocol.clone(), &script);
+            assert_change_time(&report, None, RESUME_MS + 30_000..RESUME_MS + 32_000);
+            assert_eq!(list_reads(&report)[0].1.version, 1);
+        }
+    }
+}
+
+/// A known issue: a majority loses its measurements before one of them is compared, so the hold expires 8 s early.
 #[test]
 #[should_panic(expected = "UnexplainedVersion")]
-fn stop_of_both_clocks_shortens_no_hold_through_a_rolling_restart() {
-    let restarts = (1..=4).flat_map(|node| {
-        inject_fault(RESUME_MS + 3_000 * u64::from(node), &[node], NodeFault::PowerLoss, 300)
-    });
+fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_at_once() {
     let script = [
         pause_machine(8_000),
         create_hold(RESUME_MS + 1, 0, 30_000),
-        restarts.collect(),
-        poll_key("leg/1", RESUME_MS + 15_000..RESUME_MS + 35_000),
+        inject_fault(RESUME_MS + 1_500, &[1, 2, 3], NodeFault::Kill, 300),
+        poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000),
     ];
-    let report = run_script(LEADER, &script);
-    assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
+    assert_change_time(
+        &run_script(LEADER, &script),
+        Some(CAPACITY),
+        RESUME_MS + 30_000..RESUME_MS + 32_000,
+    );
 }
 
 #[test]
