@@ -28,6 +28,7 @@ unchanged, so an expiry in flight still applied; it now moves the deadline by 1 
 A majority without measurements has the memory and the files of one whose measurements ended in time. The remaining minority looks like replicas that got the write late.
 The suspended origin could know better, but it need not be a replica, or alive. That case is now in the fault model. The suspended node itself usually catches up by a copy, so it counts as one of the minority:
 my first test restarted two further nodes, and failed.
+[The review](review-of-storage-and-durations.md#durations-four-finds) rejected that argument, and added a logged correction.
 
 ## Changed tests
 

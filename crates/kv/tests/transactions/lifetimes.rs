@@ -65,12 +65,25 @@ fn extend_hold(hold_id: &'static str, ttl_ms: u64) -> Operation {
     assign_time(ExtendHold { hold_id: hold_id.into(), expiry: Expiry::from_ttl_ms(ttl_ms) }, 1000)
 }
 
+/// Asserts that each reported change of [`KEY`] raises this version.
+struct VersionSink(u64);
+
+impl epochkv_kv::ApplySink for VersionSink {
+    fn push_change(&mut self, change: epochkv_kv::KeyChange) {
+        assert!(
+            change.key != KEY.as_bytes()
+                || change.version > std::mem::replace(&mut self.0, change.version)
+        );
+    }
+
+    fn push_queue_event(&mut self, _: &[u8], _: epochkv_kv::QueueEvent) {}
+}
+
 fn apply_payload(store: &mut Store, encode: impl FnOnce(&mut Vec<u8>)) -> CommandOutcome {
     let mut payload = Vec::new();
     encode(&mut payload);
-    store
-        .apply_command(&payload, CommandTime::new(NOW_S, Some(NOW_S)), &mut DiscardingSink)
-        .unwrap()
+    let mut sink = VersionSink(store.get(KEY.as_bytes()).version);
+    store.apply_command(&payload, CommandTime::new(NOW_S, Some(NOW_S)), &mut sink).unwrap()
 }
 
 /// Queues a part with `operation` on [`KEY`].

@@ -131,7 +131,7 @@ mod tests {
         unix_ms
     }
 
-    /// Every write from another region arrives after [`EXPIRY_DELAY_MS`], so 300 of them per second reach the limit.
+    /// Writes that arrive 100 ms late reach the limit at 300 per second.
     #[test]
     fn limit_keeps_the_measurement_of_an_early_deadline() {
         let (mut durations, mut now_ms) = (Durations::default(), 100_000);
