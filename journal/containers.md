@@ -1,6 +1,6 @@
 # Containers and generated clients
 
-There was no image and nothing for Kubernetes, and every node needed its own file. This machine has no container engine, so nothing here has run in a container.
+There was no image and nothing for Kubernetes, and every node needed its own file. This machine has no container engine, so nothing here has run in a container. Neither conda-forge nor this machine has hadolint, so the Dockerfile is not linted either.
 
 | Question | Choice | Rejected |
 |---|---|---|
