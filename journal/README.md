@@ -129,38 +129,63 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [The 29 ways in which 0.3.0 lost data or answered wrongly](wrong-answers-of-0.3.0.md)
 - [Review of full nodes and capacity-aware placement](review-of-capacity.md)
 - [The speed of transactions](transaction-speed.md)
+- [Bytes between regions](bytes-between-regions.md)
+- [A majority confirms a duration](confirmed-durations.md)
+- [Containers and generated clients](containers.md)
+- [The cost of a cycle](cost-of-a-cycle.md)
+- [Incremental backups](incremental-backups.md)
+- [Five replicas of 67 million records](large-nodes.md)
+- [Local reads](local-reads.md)
+- [Batches and asyncio in Python](python-batches.md)
+- [Reads of absent keys](reads-of-absent-keys.md)
+- [Lua scripts in the Redis frontend](redis-scripts.md)
+- [Review of increments and of confirmed durations](review-of-storage-and-durations.md)
+- [Review of watches and incremental backups](review-of-watches-and-backups.md)
+- [Transactions beyond capacity](transaction-overload.md)
+- [Watches](watches.md)
 
 ## Targets
 
 | Target of 0.4.0 | Measured | Result |
 |---|---|---|
 | Each of the 29 wrong answers is fixed, an upgrade step or in the fault model | [All 29](wrong-answers-of-0.3.0.md). The test of receipts during a split passes without its fix. | Met, with that gap |
-| An independent check of the six changes and their replaced tests | [V](review-of-versions.md) and [R](review-of-redis.md) now have one. Eight dropped upgrade tests and 18 Redis tests were judged by name, and recordings have 500 rows, not 20,000. The simulated operator confirms disks more readily than before. | **Partly met** |
+| An independent check of the six changes and their replaced tests | [V](review-of-versions.md) and [R](review-of-redis.md) now have one. Eight dropped upgrade tests and 18 Redis tests were judged by name, and recordings have 500 rows, not 20,000. | **Partly met** |
 | Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`. CI has go-redis 5; 9.7.3 ran [in the review](review-of-redis.md). | Met |
 | The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
 | Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
 | `.ci/run` passes three times in a row, each within 15 minutes | [One pass, in 704 s](ci-graph.md#runs-with-transactions), after two runs that each found a bug | **Open** |
-| `.ci/extended` passes | 993 s at `a862cbb1`, with two surviving mutants. Both now have a test. | **Open** |
+| `.ci/extended` passes | At `ab5436ac`, 201 of 202 simulator mutants were caught; the last one's seed failed without it, on [a link that the check did not list](ci-graph.md#runs-with-watches-and-local-reads). Not run on later commits. | **Open** |
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
 | The opening's cores and write p99 are no worse than at `95d4efa8` | `7c377e8f`: 13.2, 13.6, 13.4 cores at 269, 238, 242 ms. `95d4efa8`: 14.0, 13.5, 10.8 at 237, 251, 283. Alternating, thin LTO, 45 nodes; every check passed. | Met by the medians |
 | Redis pipelines on many keys are no slower than at `95d4efa8` | [40 to 110% slower under `ONCE`](redis-transactions.md); otherwise 0 to 44%, on a busy machine | **Missed** |
-| Transactions, holds, expiry and snapshots in every interface | Built. Independent tests of [bookings](review-of-bookings.md), [Redis](review-of-redis.md) and [snapshots](review-of-snapshots.md) found no partial or repeated booking. A suspension can still make a deadline up to 500 ms early. | Met, with that bug |
-| Multi-leg opening: p99 of 270 ms | [433, 484, 507](transaction-speed.md) at 20 cores; the bookings alone 265 | **Missed** |
-| 100,000 bookings/s at 300 ms, beside PostgreSQL | 68% fail; 280 ms at 30,000/s. PostgreSQL was not run. | **Missed** |
-| Twelve keys: 300 ms | All fail at 22,500/s; 272 ms at 4,500/s | **Missed** |
+| Transactions, holds, expiry and snapshots in every interface | Built. Independent tests of [bookings](review-of-bookings.md), [Redis](review-of-redis.md) and [snapshots](review-of-snapshots.md) found no partial or repeated booking. A suspension [followed at once by a majority's restart](review-of-storage-and-durations.md) can still make a deadline early. | Met, with that bug |
+| Multi-leg opening: p99 of 270 ms | [314, 346, 434](transaction-speed.md) at 20 cores, before the windows of admission | **Missed** |
+| 100,000 bookings/s at 300 ms, beside PostgreSQL | 44% fail; 276 to 286 ms at 40,000/s. PostgreSQL was not run. | **Missed** |
+| Twelve keys: 300 ms | They collapse at 11,250/s; 279 ms at 6,000/s | **Missed** |
 | Sold-out legs with cancellations: 300 ms | 276 | Met |
-| 100,000 holds expire: back within 3 s, same p99 | 22% of the bookings fail meanwhile | **Missed** |
-| A killed node: no failed booking, worst second 1,000 ms | No failure; 1,874 ms, and 930 at 40% of the load | **Missed** |
+| 100,000 holds expire: back within 3 s, same p99 | [With 20,000 on three CPUs](transaction-overload.md), no booking fails, the p99 doubles, and 56% of the holds take over 5 s | **Missed** |
+| A killed node: no failed booking, worst second 1,000 ms | No failure; 1,129 ms in one run | **Missed** |
 | Single-key opening within 3% | p99 2% higher, cores 5% higher | **Missed** |
 | 100,000 fresh seeds; the design's mutants | [18,000 at changing commits; 29 of 30 mutants, and one does not apply](transaction-simulation.md). The rule of amendment 1 has no mutant. | **Open** |
-| Resident memory under overwrites: 1.5 times the data | [1.42](capacity.md) on a node with 5 million records; [1.16](page-size.md) in the store with growing values. Not run at 67 million. | Met at that size |
+| Resident memory under overwrites: 1.5 times the data | [1.42](capacity.md) on a node with 5 million records; [1.16](page-size.md) in the store with growing values | Met at that size |
 | A full, slow or stalled node needs no operator (B2, B3) | [Built](capacity.md) and [reviewed](review-of-capacity.md). The growth from 45 to 50 ran only in the state machine. | **Partly met** |
-| 5 disk bytes per client byte; restart in 20 s (B4) | 5.35 with increments at 1 million records, which are not merged | **Open** |
-| Restore of 1,000,000 records/s; rebuild in 90 s (B5) | [320,000](snapshots.md); the rebuild is unchanged | **Missed** |
-| A clean reboot needs no operator (B6) | [Not safe by default](clean-stops.md); the status prints the command. An opt-in rule is not merged. | **Partly met** |
-| Goodput of 90% at three times the capacity (B7) | Not started. Transactions beyond the capacity lower the goodput. | **Open** |
+| 5 disk bytes per client byte; restart in 20 s (B4) | [4.3 to 5.1](incremental-checkpoints.md); [15 to 26 s](large-nodes.md) to read 67 million records, and 117 s more to catch up under load | Borderline; **missed** |
+| Five replicas of 67 million records for 15 minutes, through a restart and a rebuild | [249 million operations are linearizable](large-nodes.md); 0.6 to 1.5% failed in the phases with a fault | Met once, with those failures |
+| Restore of 1,000,000 records/s; rebuild in 90 s with the p99 within 10% (B5) | [320,000](snapshots.md); [455 s](large-nodes.md) on links of 61 MB/s, and the p99 rose from 305 to 410 to 550 ms | **Missed** |
+| A clean reboot needs no operator (B6) | [With `durable_marker`](clean-stops.md); otherwise the status prints the command. No real reboot ran. | Met |
+| Goodput of 90% at three times the capacity (B7) | [Bookings](transaction-overload.md): 5,945/s at a capacity of about 5,500, in one run of 15 nodes. Single keys, and the stalls of a returning node and of a greedy client: not started. | **Partly met** |
 | SIGTERM fails no call (B8); `/healthz` during a recovery (B9) | Fixed, each with a test | Met |
-| Single-key speed, local reads, watches, libraries, the manual | Not started | **Open** |
+| Opening: 8 cores and 230 ms; night: 3.5 cores | [10.2 to 11.3; 5.5 to 5.9](cost-of-a-cycle.md), 2 to 9% above `95d4efa8` in the opening | **Missed** |
+| Bytes between regions per write: 600 in the opening, 1,200 at night | [678; 1,557](bytes-between-regions.md). With `sparse_repair`, 580; 1,177. | **Missed** by default |
+| Get in half of etcd's time; put in at most etcd's | [0.87 against 1.35 ms; 2.43 against 2.30](cost-of-a-cycle.md) | **Missed** |
+| Four times the peak; shorter stalls after a failure | Not started | **Open** |
+| Local reads: p50 of 2 ms, p99 of 10, cores within 20% | [3.5 ms, 8.9 to 11.3 ms, 2.2 times the CPU time](local-reads.md), on 10 nodes of a busy machine | **Missed** |
+| Watches: 150,000 writes/s for 10% more cores, 150 ms, 10,000 idle ones | [3% more; 26 to 83 ms; at most 255 MiB](watches.md), on five nodes. [An independent test](review-of-watches-and-backups.md) found no missed state. | Met on five nodes |
+| An increment's size and time follow the changes; a backup adds at most 10% to the p99 | [The size does, the time partly; at most 7.7%, but 47% in the worst second](incremental-backups.md), on five nodes | **Partly met** |
+| 18 cases of Redis libraries, and a lock through a kill | [In `.ci/suites/redis`](redis-scripts.md) | Met |
+| Python: 50,000 requests/s | [Batches 52,000 to 106,000; asyncio 52,000 to 78,000, and 34,000 to 54,000 across five regions](python-batches.md) | Met, except asyncio across regions |
+| Part C, containers, named tokens | [Manifests and a Node.js client are tested](containers.md); the image was never built. `ipv4:A,B`, the dashboard's four faults, and tokens' names and prefixes remain. | **Partly met** |
+| The promise check, the final measurements and the manual | Not started | **Open** |
 
 ### Targets of 0.2.0
 

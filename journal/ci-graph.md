@@ -60,3 +60,11 @@ and then all scripts. Naming the script in the mutant's entry would avoid both.
 | `81577435` | 704 | All 28 stages passed. |
 
 The simulator takes 11,800 CPU seconds, and is the critical path.
+
+## Runs with watches and local reads
+
+| Run | Result |
+|---|---|
+| `.ci/extended` at `ab5436ac`, beside eight compiling helpers | 1,769 s. Every stage passed but `mutants`: seed 5197 of `holds` failed also without its mutant, because a sealer dialed the target of a move. That link is intended and bounded, and `may_dial` did not list it. Now it does. |
+| `.ci/run` at `49eba883` | Stopped after a formatting error in a new script |
+| `.ci/run` at `5d44774f`, at a load average of up to 440 | Two fault tests, eight process tests and the Redis suite failed, nearly all by timeouts. Stopped during the simulator. |

@@ -25,6 +25,9 @@ unchanged, so an expiry in flight still applied; it now moves the deadline by 1 
 
 ## What remains
 
+**[The review](review-of-storage-and-durations.md) rejected the argument below:** the replicas had the evidence and could have stored it, and a rolling restart was enough to lose it. It added a logged correction.
+The case is a known issue again, and not in the fault model. Speed work had begun on the strength of my argument.
+
 A majority without measurements has the memory and the files of one whose measurements ended in time. The remaining minority looks like replicas that got the write late.
 The suspended origin could know better, but it need not be a replica, or alive. That case is now in the fault model. The suspended node itself usually catches up by a copy, so it counts as one of the minority:
 my first test restarted two further nodes, and failed.
