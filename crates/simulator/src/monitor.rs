@@ -24,8 +24,6 @@ pub(crate) struct Monitor {
     pub has_seen_drain: bool,
     /// Whether an epoch was first observed in the phase with load and faults.
     pub has_switched_under_load: bool,
-    /// The last time at which an epoch was first observed while a machine was down without a scheduled restart.
-    pub degraded_switch_us: u64,
     /// The end of a script's [`crate::Action::PauseMonitor`].
     pub paused_until_us: u64,
     digests: BTreeMap<(RangeId, EpochNumber), u128>,
@@ -128,9 +126,6 @@ impl Simulation {
         if self.monitor.record_epoch(epoch)? {
             self.count_damaged_members(epoch);
             self.monitor.has_switched_under_load |= self.faults.is_running;
-            if self.machines.iter().any(|machine| machine.down_until_us == u64::MAX) {
-                self.monitor.degraded_switch_us = self.get_time_us();
-            }
             self.counters.add_count(&format!("sim_epoch_{}", epoch.protocol.get_name()), 1);
             self.counters.add_count(&format!("sim_cause_{:?}", epoch.cause).to_lowercase(), 1);
             if epoch.cause == Cause::Move && epoch.reason.contains("unreachable") {

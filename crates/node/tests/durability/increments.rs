@@ -13,6 +13,8 @@ use crate::last_copies::Cluster;
 
 const KEY_COUNT: u64 = 400;
 const VALUE_SIZE: usize = 1_000;
+/// The distances from the end of a file to a byte in each copy of its last trailer.
+const TRAILER_DISTANCES: [u64; 2] = [10, MemoryFileSystem::SECTOR_SIZE as u64 + 10];
 const DATA_BYTES: u64 = KEY_COUNT * VALUE_SIZE as u64;
 const MAX_LOG_BYTES: u64 = 30_000;
 /// The snapshot file of the only key range.
@@ -288,10 +290,12 @@ fn disk_without_spare_space_loses_its_increments() {
 
 #[test]
 fn running_node_replaces_a_file_with_a_damaged_base_or_increment() {
-    for distance_from_end in [5_000, DATA_BYTES / 2] {
+    for distances_from_end in [&TRAILER_DISTANCES[..], &[5_000], &[DATA_BYTES / 2]] {
         let mut fixture = Fixture::new();
         fixture.write_increments(1);
-        fixture.damage_file(fixture.get_file_size() - distance_from_end);
+        for distance in distances_from_end {
+            fixture.damage_file(fixture.get_file_size() - distance);
+        }
         fixture.run_idle_seconds(12);
         assert_eq!(fixture.process.get_counter("damaged_snapshot_found"), 1);
         assert_eq!(fixture.count_increments(), 0);
@@ -307,6 +311,18 @@ fn start_discards_a_replica_whose_required_increment_is_damaged() {
     let (outdated_count, missing_count) = fixture.count_salvage_differences();
     assert!((1..40).contains(&outdated_count), "{outdated_count} outdated keys");
     assert_eq!(missing_count, 0);
+    fixture.restart();
+    assert_eq!(fixture.process.get_counter("replica_lost"), 1);
+}
+
+#[test]
+fn start_discards_a_replica_whose_required_increment_has_lost_both_trailers() {
+    let mut fixture = Fixture::new();
+    fixture.write_increments(2);
+    for distance in TRAILER_DISTANCES {
+        fixture.damage_file(fixture.get_file_size() - distance);
+    }
+    assert_eq!(fixture.count_salvage_differences().1, 0, "missing keys");
     fixture.restart();
     assert_eq!(fixture.process.get_counter("replica_lost"), 1);
 }

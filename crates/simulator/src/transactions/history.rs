@@ -90,11 +90,10 @@ impl Simulation {
         // A switch ends the promise of strictness.
         let is_strict =
             self.scenario.is_strictly_serializable && !self.monitor.has_switched_under_load;
-        // While a minority is stopped, every majority can depend on a delayed link, and so can the recovery.
-        let outage_end_us = self.faults.delayed_until_us.max(self.monitor.degraded_switch_us);
+        // While a minority is stopped, every majority can depend on a delayed link.
         let outage_us = (self.faults.minority_stop_us)
-            .filter(|&stop_us| stop_us < self.faults.delayed_until_us)
-            .map(|stop_us| [stop_us, outage_end_us]);
+            .map(|stop_us| [stop_us, self.faults.delayed_until_us])
+            .filter(|[start_us, end_us]| start_us < end_us);
         let options = CheckOptions {
             outage_us,
             step_limit: Some(STEP_LIMIT),

@@ -344,7 +344,16 @@ fn listing_that_outlasts_a_purge_of_unlisted_keys_resumes() {
             (20_400, PollOnce),
             (20_500, Check(|keys| keys.get_key_count() < 100)),
             (20_500, Connect(NodeId(2))),
-            (23_000, Check(|keys| keys.find_state("a/099").and(keys.find_state("b/2")).is_some())),
+            (
+                23_000,
+                Check(|keys| {
+                    (0..100).all(|index| {
+                        keys.find_state(&format!("a/{index:03}")).is_some_and(|state| state.1)
+                    })
+                }),
+            ),
+            (23_000, Check(|keys| keys.find_state("b/2").is_some_and(|state| state.1))),
+            (23_000, Check(|keys| keys.find_state("b/1").is_none_or(|state| !state.1))),
         ]),
     ];
     let counters = run_script(LEADER, &script);
