@@ -129,6 +129,8 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 - [The 29 ways in which 0.3.0 lost data or answered wrongly](wrong-answers-of-0.3.0.md)
 - [Review of full nodes and capacity-aware placement](review-of-capacity.md)
 - [The speed of transactions](transaction-speed.md)
+- [Review of local reads](review-of-local-reads.md)
+- [Review of the changed tests](review-of-changed-tests.md)
 - [Bytes between regions](bytes-between-regions.md)
 - [A majority confirms a duration](confirmed-durations.md)
 - [Containers and generated clients](containers.md)
@@ -153,7 +155,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 | Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`. CI has go-redis 5; 9.7.3 ran [in the review](review-of-redis.md). | Met |
 | The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
 | Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
-| `.ci/run` passes three times in a row, each within 15 minutes | [One pass, in 704 s](ci-graph.md#runs-with-transactions), after two runs that each found a bug | **Open** |
+| `.ci/run` passes three times in a row, each within 15 minutes | [One pass, in 813 s](ci-graph.md#runs-with-watches-and-local-reads), with warm dependencies | **Open** |
 | `.ci/extended` passes | At `ab5436ac`, 201 of 202 simulator mutants were caught; the last one's seed failed without it, on [a link that the check did not list](ci-graph.md#runs-with-watches-and-local-reads). Not run on later commits. | **Open** |
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
 | The opening's cores and write p99 are no worse than at `95d4efa8` | `7c377e8f`: 13.2, 13.6, 13.4 cores at 269, 238, 242 ms. `95d4efa8`: 14.0, 13.5, 10.8 at 237, 251, 283. Alternating, thin LTO, 45 nodes; every check passed. | Met by the medians |
@@ -166,7 +168,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 | 100,000 holds expire: back within 3 s, same p99 | [With 20,000 on three CPUs](transaction-overload.md), no booking fails, the p99 doubles, and 56% of the holds take over 5 s | **Missed** |
 | A killed node: no failed booking, worst second 1,000 ms | No failure; 1,129 ms in one run | **Missed** |
 | Single-key opening within 3% | p99 2% higher, cores 5% higher | **Missed** |
-| 100,000 fresh seeds; the design's mutants | [18,000 at changing commits; 29 of 30 mutants, and one does not apply](transaction-simulation.md). The rule of amendment 1 has no mutant. | **Open** |
+| 100,000 fresh seeds; the design's mutants | [18,000 at earlier commits](transaction-simulation.md). [Of 18,000 more, three fail](ci-graph.md#fresh-seeds). The rule of amendment 1 has no mutant. | **Open** |
 | Resident memory under overwrites: 1.5 times the data | [1.42](capacity.md) on a node with 5 million records; [1.16](page-size.md) in the store with growing values | Met at that size |
 | A full, slow or stalled node needs no operator (B2, B3) | [Built](capacity.md) and [reviewed](review-of-capacity.md). The growth from 45 to 50 ran only in the state machine. | **Partly met** |
 | 5 disk bytes per client byte; restart in 20 s (B4) | [4.3 to 5.1](incremental-checkpoints.md); [15 to 26 s](large-nodes.md) to read 67 million records, and 117 s more to catch up under load | Borderline; **missed** |
@@ -179,10 +181,10 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 | Bytes between regions per write: 600 in the opening, 1,200 at night | [678; 1,557](bytes-between-regions.md). With `sparse_repair`, 580; 1,177. | **Missed** by default |
 | Get in half of etcd's time; put in at most etcd's | [0.87 against 1.35 ms; 2.43 against 2.30](cost-of-a-cycle.md) | **Missed** |
 | Four times the peak; shorter stalls after a failure | Not started | **Open** |
-| Local reads: p50 of 2 ms, p99 of 10, cores within 20% | [3.5 ms, 8.9 to 11.3 ms, 2.2 times the CPU time](local-reads.md), on 10 nodes of a busy machine | **Missed** |
+| Local reads: p50 of 2 ms, p99 of 10, cores within 20% | [3.5 ms, 8.9 to 11.3 ms, 2.2 times the CPU time](local-reads.md), on 10 nodes of a busy machine. [An independent test](review-of-local-reads.md) with one shared clock found no stale read. | **Missed** |
 | Watches: 150,000 writes/s for 10% more cores, 150 ms, 10,000 idle ones | [3% more; 26 to 83 ms; at most 255 MiB](watches.md), on five nodes. [An independent test](review-of-watches-and-backups.md) found no missed state. | Met on five nodes |
 | An increment's size and time follow the changes; a backup adds at most 10% to the p99 | [The size does, the time partly; at most 7.7%, but 47% in the worst second](incremental-backups.md), on five nodes | **Partly met** |
-| 18 cases of Redis libraries, and a lock through a kill | [In `.ci/suites/redis`](redis-scripts.md) | Met |
+| 18 cases of Redis libraries, and a lock through a kill | [In `.ci/suites/redis`](redis-scripts.md). Scripts and the Python batches have had no independent test. | Met |
 | Python: 50,000 requests/s | [Batches 52,000 to 106,000; asyncio 52,000 to 78,000, and 34,000 to 54,000 across five regions](python-batches.md) | Met, except asyncio across regions |
 | Part C, containers, named tokens | [Manifests and a Node.js client are tested](containers.md); the image was never built. `ipv4:A,B`, the dashboard's four faults, and tokens' names and prefixes remain. | **Partly met** |
 | The promise check, the final measurements and the manual | Not started | **Open** |

@@ -68,3 +68,12 @@ The simulator takes 11,800 CPU seconds, and is the critical path.
 | `.ci/extended` at `ab5436ac`, beside eight compiling helpers | 1,769 s. Every stage passed but `mutants`: seed 5197 of `holds` failed also without its mutant, because a sealer dialed the target of a move. That link is intended and bounded, and `may_dial` did not list it. Now it does. |
 | `.ci/run` at `49eba883` | Stopped after a formatting error in a new script |
 | `.ci/run` at `5d44774f`, at a load average of up to 440 | Two fault tests, eight process tests and the Redis suite failed, nearly all by timeouts. Stopped during the simulator. |
+| `.ci/run` at `9e6c3ab9`, with warm dependencies and little other load | Passed in 813 s, with all of those tests. I take the load for the cause of their failures, and did not prove it. |
+
+### Fresh seeds
+
+From seed 9,000,000 on, after `9e6c3ab9`: 4,000 each of `transaction-order` and `transaction-recovery`, 3,000 each of `transactions` and `local-reads`, 2,000 of `holds`, and 1,000 each of `local-read-faults` and `local-read-transactions`.
+Three of `transaction-recovery` fail, and are not fixed:
+
+- 9001836 and 9002162: a result has no status for a delete. The second run has a full disk; I suspect the delete that a full node executes without a request record, and did not confirm it.
+- 9003159: node 4 does not vote in the recorded epoch of a range at the end. Not examined.
