@@ -47,9 +47,4 @@ None.
 - Values in scans, gRPC, deletes, expiry, counters, holds, wiped disks, the first read after 10 s without one, and a rolling change of `reads`.
 - The change's code, altered tests and fault-model arguments.
 
-## Reproduction
-
-In /work/team/data/treads, with a new directory name. The logs and the histories (`run-*/history-*.json`) are there too.
-
-    /work/team/bin/isolated python3 harness.py DIRECTORY faults    # or both, changes
-    /work/team/bin/isolated python3 random_harness.py DIRECTORY 1  # the seed
+The harnesses are not part of the project.
