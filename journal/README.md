@@ -155,13 +155,13 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 | Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`. CI has go-redis 5; 9.7.3 ran [in the review](review-of-redis.md). | Met |
 | The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
 | Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
-| `.ci/run` passes three times in a row, each within 15 minutes | [One pass, in 813 s](ci-graph.md#runs-with-watches-and-local-reads), with warm dependencies | **Open** |
+| `.ci/run` passes three times in a row, each within 15 minutes | [A pass in 813 s](ci-graph.md#runs-with-watches-and-local-reads), with warm dependencies; the next run found a bug | **Open** |
 | `.ci/extended` passes | At `ab5436ac`, 201 of 202 simulator mutants were caught; the last one's seed failed without it, on [a link that the check did not list](ci-graph.md#runs-with-watches-and-local-reads). Not run on later commits. | **Open** |
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
-| The opening's cores and write p99 are no worse than at `95d4efa8` | `7c377e8f`: 13.2, 13.6, 13.4 cores at 269, 238, 242 ms. `95d4efa8`: 14.0, 13.5, 10.8 at 237, 251, 283. Alternating, thin LTO, 45 nodes; every check passed. | Met by the medians |
+| The opening's cores and write p99 are no worse than at `95d4efa8` | `466a58d4`: 14.2, 14.9, 14.3 cores at 242, 238, 239 ms. `95d4efa8`: 13.0, 12.9, 12.7 at 240, 240, 239. Alternating on a quiet machine, thin LTO, 45 nodes; every check passed. | **Missed**: 11% more cores |
 | Redis pipelines on many keys are no slower than at `95d4efa8` | [40 to 110% slower under `ONCE`](redis-transactions.md); otherwise 0 to 44%, on a busy machine | **Missed** |
 | Transactions, holds, expiry and snapshots in every interface | Built. Independent tests of [bookings](review-of-bookings.md), [Redis](review-of-redis.md) and [snapshots](review-of-snapshots.md) found no partial or repeated booking. A suspension [followed at once by a majority's restart](review-of-storage-and-durations.md) can still make a deadline early. | Met, with that bug |
-| Multi-leg opening: p99 of 270 ms | [314, 346, 434](transaction-speed.md) at 20 cores, before the windows of admission | **Missed** |
+| Multi-leg opening: p99 of 270 ms | 331, 310, 302 at 20.6 cores, without a failure, at `466a58d4`. [The changes](transaction-speed.md). | **Missed** |
 | 100,000 bookings/s at 300 ms, beside PostgreSQL | 44% fail; 276 to 286 ms at 40,000/s. PostgreSQL was not run. | **Missed** |
 | Twelve keys: 300 ms | They collapse at 11,250/s; 279 ms at 6,000/s | **Missed** |
 | Sold-out legs with cancellations: 300 ms | 276 | Met |
@@ -177,7 +177,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 | A clean reboot needs no operator (B6) | [With `durable_marker`](clean-stops.md); otherwise the status prints the command. No real reboot ran. | Met |
 | Goodput of 90% at three times the capacity (B7) | [Bookings](transaction-overload.md): 5,945/s at a capacity of about 5,500, in one run of 15 nodes. Single keys, and the stalls of a returning node and of a greedy client: not started. | **Partly met** |
 | SIGTERM fails no call (B8); `/healthz` during a recovery (B9) | Fixed, each with a test | Met |
-| Opening: 8 cores and 230 ms; night: 3.5 cores | [10.2 to 11.3; 5.5 to 5.9](cost-of-a-cycle.md), 2 to 9% above `95d4efa8` in the opening | **Missed** |
+| Opening: 8 cores and 230 ms; night: 3.5 cores | The opening as above. [Night: 5.5 to 5.9](cost-of-a-cycle.md). | **Missed** |
 | Bytes between regions per write: 600 in the opening, 1,200 at night | [678; 1,557](bytes-between-regions.md). With `sparse_repair`, 580; 1,177. | **Missed** by default |
 | Get in half of etcd's time; put in at most etcd's | [0.87 against 1.35 ms; 2.43 against 2.30](cost-of-a-cycle.md) | **Missed** |
 | Four times the peak; shorter stalls after a failure | Not started | **Open** |

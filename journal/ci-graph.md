@@ -69,6 +69,7 @@ The simulator takes 11,800 CPU seconds, and is the critical path.
 | `.ci/run` at `49eba883` | Stopped after a formatting error in a new script |
 | `.ci/run` at `5d44774f`, at a load average of up to 440 | Two fault tests, eight process tests and the Redis suite failed, nearly all by timeouts. Stopped during the simulator. |
 | `.ci/run` at `9e6c3ab9`, with warm dependencies and little other load | Passed in 813 s, with all of those tests. I take the load for the cause of their failures, and did not prove it. |
+| `.ci/run` at `466a58d4`, with no other load | `transfer_finishes_when_the_range_splits` failed. A rebuilding node's checkpoint waits for the arriving snapshot, so its log grew, and that counted as a slow disk. The node stopped voting, and did so again after each return. A backlog no longer counts while parts arrive. |
 
 ### Fresh seeds
 

@@ -13,7 +13,7 @@ use crate::network::Links;
 
 /// How long a peer's report counts. The peer repeats it at each tick.
 const REPORT_DURATION_US: u64 = 1_000_000;
-/// For this time after a peer's last report, a backlog of this node is no exception.
+/// For this time after a peer's last report or a part of a snapshot, a backlog of this node is no exception.
 const SHARED_DURATION_US: u64 = 10_000_000;
 
 /// The sizes of the log from which the backlog is [`LogBacklog::Growing`] and [`LogBacklog::Excessive`] at the start of a
@@ -81,6 +81,11 @@ impl LogBacklogs {
     /// Returns whether this node limits the writes although its peers keep up. That counts like a slow sync.
     pub fn is_only_excessive_node(&self, now_us: u64) -> bool {
         self.own == LogBacklog::Excessive && now_us >= self.shared_until_us
+    }
+
+    /// A checkpoint waits for a snapshot that is arriving, so its backlog then shows the donor's rate and not this disk's.
+    pub fn record_snapshot_part(&mut self, now_us: u64) {
+        self.shared_until_us = now_us + SHARED_DURATION_US;
     }
 
     pub fn record_peer_backlog(&mut self, node: NodeId, backlog: LogBacklog, now_us: u64) {

@@ -268,6 +268,7 @@ impl CatchUps {
         if let Some(size) = part_bytes {
             self.progress.record_part(size.max(MIN_PART_COST_BYTES as u64), context);
             self.arriving_ranges.insert(donor, id);
+            context.log_backlogs.record_snapshot_part(now_us);
         }
         let is_rebuild = lacks_state(id, ranges);
         match stream.apply_item(id, item, margin_bytes, ranges, context) {
