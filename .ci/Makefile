@@ -1,4 +1,4 @@
-# The stages of .ci/run and .ci/extended, their prerequisites and their CPU sets. See docs/testing.md.
+# The stages of .ci/run and .ci/extended, their prerequisites and their CPU sets. See docs/internals/testing.md.
 
 SETUP_STAGES := $(patsubst .ci/setup/%,setup-%,$(wildcard .ci/setup/*))
 BUILD_STAGES := build-tests build-release build-simulator

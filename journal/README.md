@@ -192,7 +192,7 @@ the entry; the pages in [`docs/`](../docs) describe the present.
 ### Targets of 0.2.0
 
 The state at release 0.2.0. [performance.md](../docs/performance.md), [separate-machines.md](../docs/separate-machines.md) and
-[testing.md](../docs/testing.md) have the commands and every run.
+[testing.md](../docs/internals/testing.md) have the commands and every run.
 
 | Target | Measured | Result |
 |---|---|---|

@@ -23,7 +23,7 @@ It fails for a resumed memory image of that first boot, which the trial's simula
 | The replaced disk | Stalls | Serves |
 | The resumed image | Stalls until nodes 1 and 2 return, which is right | Nodes 3, 4 and 5 close the epoch without the write: `the closing drops ..., which has executed` |
 
-A resumed image is [outside the fault model](../docs/guarantees.md#outside-the-model), and the resumed boot itself ignores the reports in both builds. Still, the rule would exchange a stall that
+A resumed image is [outside the fault model](../docs/reference/guarantees.md#outside-the-model), and the resumed boot itself ignores the reports in both builds. Still, the rule would exchange a stall that
 one command ends for a lost write, so it was not kept.
 
 | Alternative, not built | Objection |

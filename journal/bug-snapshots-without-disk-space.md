@@ -16,7 +16,7 @@ Running on would not restore the replica:
 3. After damage to the log, every replica needs such an image. After damage to one snapshot, the other replicas could run, but the log could never be truncated, because it holds the
    lost replica's commands. The node would then exit at the end of the same free space.
 
-A disk of the [documented size](../docs/storage.md#disk-space) has room for a damaged log, and for the remnants of `min_free_disk_bytes` of damaged snapshots.
+A disk of the [documented size](../docs/internals/storage.md#disk-space) has room for a damaged log, and for the remnants of `min_free_disk_bytes` of damaged snapshots.
 `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` checks the error, and `tests/known_issues/tools/remnants_need_disk_space.py` shows the exit.
 
 **Tests.** `start_with_a_damaged_log_needs_no_room_for_a_second_copy_of_all_snapshots`, `unused_segments_give_their_space_to_a_snapshot_on_a_full_disk` and

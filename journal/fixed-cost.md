@@ -64,7 +64,7 @@ Payloads as slices of their frame were written but not measured.
 
 ## The night
 
-Most frames and syncs of Multi-Paxos are not on the path of any answer, so they now [wait for others](../docs/protocol.md#syncs).
+Most frames and syncs of Multi-Paxos are not on the path of any answer, so they now [wait for others](../docs/internals/protocol.md#syncs).
 
 | Build | Cores | Home region's write p99 in ms; the floor is 178 | Its read p99 |
 |---|---|---|---|

@@ -12,7 +12,7 @@ The client made one unary call per request, about 2,000/s. The target is 50,000/
 An attempt of a batch has only its unanswered requests, and each result is delivered when it arrives. asyncio gathers requests for 0.1 ms per running batch. With a stalled range,
 whose requests keep each batch alive for 10 s, that gives about 300 threads and 30 ms of delay, by calculation.
 
-[The manual](../docs/clients.md#batches-and-asyncio) has the rates. Batches meet the target everywhere. asyncio meets it without delays, and misses it across five regions (34,000 to 54,000): 16,000 tasks are needed there,
+[The manual](../docs/guide/clients.md#batches-and-asyncio) has the rates. Batches meet the target everywhere. asyncio meets it without delays, and misses it across five regions (34,000 to 54,000): 16,000 tasks are needed there,
 and a request then costs 19 to 25 µs of CPU time instead of 15 to 19. Transactions of three keys reach 13,000 to 17,000/s, at 40 µs each. One task alone pays for a thread per request: 1.5 ms of CPU time on a busy machine, against 0.5 ms for `Client`.
 
 Request IDs are now formatted from one block of random digits per batch, without `uuid`. That was not measured by itself.

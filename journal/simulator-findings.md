@@ -109,7 +109,7 @@ At `1f587c7`, which has those fixes, 11 of the seeds 1,000,000 to 1,199,999 fail
 | 1091578, 1172632, 1187080 | A write has no result 60 s after the faults, and most attempts are refused as overloaded. `max_pending_bytes` is below 115 KB. | Open. `f8aceb0` and `341692d` changed the admission after the first run, but were not tested as the cause. |
 | 1064982, 1134208 | New request IDs are still expired 60 s after the clocks are corrected. | Open, and not traced. |
 
-The run at `eea6f0b` is in [docs/testing.md](../docs/testing.md). Its failures have the symptoms of the open rows.
+The run at `eea6f0b` is in [docs/testing.md](../docs/internals/testing.md). Its failures have the symptoms of the open rows.
 
 ## A stall that remains
 

@@ -8,7 +8,7 @@ The rows are those of the first table of known issues in the README at `95d4efa8
 | 2 | Upgrade step | Only checkpoints of 0.2.0 or earlier do not identify their files. [No node can tell](bug-snapshot-of-another-log.md) the wrong file from a sound one. |
 | 3 | Fixed; upgrade step for earlier removals | `durability::migration::frame_below_version_4_is_refused_*`; fails with the rule reverted |
 | 4 | The older copy is fixed; the reverted machine is in the fault model | `salvage_of_a_majority_with_an_older_copy_is_incomplete`; fails on 0.3.0 |
-| 5, 7, 25 | Fault model | [Faults that no node can see](../docs/guarantees.md#faults-that-no-node-can-see). `cluster_id` guards row 25. |
+| 5, 7, 25 | Fault model | [Faults that no node can see](../docs/reference/guarantees.md#faults-that-no-node-can-see). `cluster_id` guards row 25. |
 | 6 | Fixed; the loss of every holder is in the fault model | `faults::rollbacks::*`; fail on 0.3.0. For moves, `closed_epochs::*_wait_for_the_target_*`; diverge without the fix |
 | 8, 13 | Fault model | [Redis resends](redis-resends.md). `require_request_ids` guards row 8. |
 | 9 | The codes are fixed; the resent read is in the fault model | `refusal_without_the_record_of_an_id_does_not_deny_its_effect` |
@@ -25,7 +25,7 @@ The rows are those of the first table of known issues in the README at `95d4efa8
 | 22 | Fixed | `remnant_of_an_earlier_release_that_may_repeat_a_write_replaces_no_exact_state`; fails with the rule removed |
 | 23 | Fixed; as row 21 | `each_key_comes_from_the_directory_with_its_highest_version`; fails on 0.3.0 |
 | 24 | Fixed | `skipped_write_is_copied_into_a_saved_remnant`; fails on 0.3.0 |
-| 26 | Old nodes have ended; upgrade step for clients of 0.2.0; [a copy with the same name](bug-copy-with-same-name.md) is in the fault model | [Outside the model](../docs/guarantees.md#outside-the-model); a [review](review-of-redis.md) narrowed it by a refusal |
+| 26 | Old nodes have ended; upgrade step for clients of 0.2.0; [a copy with the same name](bug-copy-with-same-name.md) is in the fault model | [Outside the model](../docs/reference/guarantees.md#outside-the-model); a [review](review-of-redis.md) narrowed it by a refusal |
 | 28 | Fixed; a rollback that the import cannot see is in the fault model | `import_is_refused_after_a_rollback_of_overwritten_keys`, which fails on 0.3.0, and `running_import_repeats_a_block_that_a_rollback_has_lost` |
 | 29 | Fixed; a cut at a line end is in the fault model | `file_that_may_lack_data_is_refused`; fails on 0.3.0 |
 

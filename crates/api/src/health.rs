@@ -46,7 +46,7 @@ macro_rules! define_problem_kinds {
             /// Every kind.
             pub const ALL: &[Self] = &[$(Self::$kind),*];
 
-            /// Returns the name in the output, in the metrics and in `docs/troubleshooting.md`.
+            /// Returns the name in the output, in the metrics and in `docs/operate/runbook.md`.
             pub fn get_name(self) -> &'static str {
                 match self { $(Self::$kind => $name,)* }
             }
@@ -223,7 +223,7 @@ mod tests {
 
     #[test]
     fn manual_has_a_section_for_each_kind() {
-        let manual = include_str!("../../../docs/troubleshooting.md");
+        let manual = include_str!("../../../docs/operate/runbook.md");
         for kind in ProblemKind::ALL.iter().filter(|&&kind| kind != ProblemKind::Other) {
             assert!(manual.contains(&format!("\n## {}\n", kind.get_name())), "{kind:?}");
         }

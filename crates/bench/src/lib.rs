@@ -1,4 +1,4 @@
-//! Workloads, the open-loop load generator and its reports. `docs/benchmarking.md` is the manual.
+//! Workloads, the open-loop load generator and its reports. `docs/internals/benchmarking.md` is the manual.
 //!
 //! [`run_workload`] splits and loads the keys, plays the phases against a [`Target`], resolves unknown outcomes,
 //! reads the written keys, compares the replicas, and checks the recorded history. A test may inject its own

@@ -3,7 +3,7 @@
 //! A [`Replica`] is one member's part in one [`Epoch`]. Every protocol appends commands to *lanes*, one gap-free
 //! sequence per proposer, and differs only in when, and in which order, they execute. The durable part of a replica is
 //! its [`EpochLog`], which changes only through [`Record`] values; everything else is lost in a restart, after which the
-//! replica never votes in that epoch again. `docs/protocol.md` has the safety argument.
+//! replica never votes in that epoch again. `docs/internals/protocol.md` has the safety argument.
 //!
 //! Commands are opaque. Two of them conflict when their key hashes are equal, so a hash collision only adds ordering.
 

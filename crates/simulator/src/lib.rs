@@ -8,7 +8,7 @@
 //! 3. The faults end. Every key must make progress, every replica must vote, and all digests must be equal.
 //!
 //! The clients' history must then be linearizable, with at most one effect per request ID. A seed and a commit determine
-//! a run completely. `docs/testing.md` lists the faults and the checks.
+//! a run completely. `docs/internals/testing.md` lists the faults and the checks.
 //!
 //! ```
 //! use epochkv_simulator::{Scenario, run_scenario};

@@ -1,7 +1,7 @@
 //! Write-ahead log and snapshot files.
 //!
 //! Everything runs over the [`FileSystem`] trait, so that the simulator exercises the production
-//! recovery code. `docs/storage.md` describes the formats. The exception is [`replace_file`], for the
+//! recovery code. `docs/internals/storage.md` describes the formats. The exception is [`replace_file`], for the
 //! small files of tools.
 
 mod atomic_file;

@@ -18,7 +18,7 @@ impl ClusterVersion {
     pub const V3: Self = Self(3);
     /// The formats of release 0.3.0.
     pub const V4: Self = Self(4);
-    /// The formats of release 0.4.0. `docs/storage.md` lists their numbers.
+    /// The formats of release 0.4.0. `docs/internals/storage.md` lists their numbers.
     pub const V5: Self = Self(5);
     /// The lowest version at which this release runs. A node raises older data to it when it starts.
     pub const OLDEST_RUNNING: Self = Self::V4;

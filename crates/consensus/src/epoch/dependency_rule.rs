@@ -3,7 +3,7 @@
 //! With a fast quorum and a seal quorum of 3 each, an instance that a single reporter has voted on may already be
 //! acknowledged, while carrying every reported instance can leave two conflicting ones unordered. The rule carries
 //! exactly those that the reports cannot rule out as committed. It is the validation of EPaxos* recovery, applied to
-//! frozen reports, and so a pure function. The steps are numbered as in `docs/protocol.md`.
+//! frozen reports, and so a pure function. The steps are numbered as in `docs/internals/protocol.md`.
 
 use std::collections::BTreeMap;
 

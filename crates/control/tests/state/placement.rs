@@ -1,4 +1,4 @@
-//! Where replicas end up. Run with `--nocapture` to print the figures of `docs/placement.md`.
+//! Where replicas end up. Run with `--nocapture` to print the figures of `docs/internals/placement.md`.
 
 use std::collections::BTreeMap;
 

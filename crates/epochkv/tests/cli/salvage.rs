@@ -22,7 +22,7 @@ fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-/// Returns the offsets of a snapshot's chunks of records; see `docs/storage.md`.
+/// Returns the offsets of a snapshot's chunks of records; see `docs/internals/storage.md`.
 fn list_state_chunk_offsets(content: &[u8]) -> Vec<usize> {
     const STATE_CHUNK_TAGS: [u8; 2] = [0, 2];
     let (mut offsets, mut offset) = (Vec::new(), 64);

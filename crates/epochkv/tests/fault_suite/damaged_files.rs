@@ -10,7 +10,7 @@ use crate::directories::{check_no_answers, write_on_bare_majority};
 use crate::scenario::load::Load;
 use crate::scenario::{NODES, Protocol, TestCluster, create_options, test_each_protocol};
 
-/// An offset in the first batch of a segment, and in the first chunk of a snapshot; see `docs/storage.md`.
+/// An offset in the first batch of a segment, and in the first chunk of a snapshot; see `docs/internals/storage.md`.
 const SEGMENT_OFFSET: usize = 4096 + 32;
 const SNAPSHOT_OFFSET: usize = 64 + 12;
 

@@ -12,7 +12,7 @@ use crate::common;
 use crate::scenario::load::{Load, create_add};
 use crate::scenario::{NODES, Protocol, TestCluster, create_options, test_each_protocol};
 
-/// Offsets of the first content in a segment and in a snapshot; see `docs/storage.md`.
+/// Offsets of the first content in a segment and in a snapshot; see `docs/internals/storage.md`.
 const FIRST_BATCH_OFFSET: usize = 4096 + 32;
 const FIRST_CHUNK_OFFSET: usize = 64 + 12;
 

@@ -1,5 +1,5 @@
 //! Faults on real processes under checked load. `.ci/suites/faults` runs it, and
-//! `docs/guarantees.md` lists what each test covers.
+//! `docs/reference/guarantees.md` lists what each test covers.
 
 mod consecutive_switches;
 mod damaged_files;

@@ -30,7 +30,7 @@ async fn start_after_reboot(cluster: &TestCluster) {
     for path in paths {
         let mut content = fs::read(&path).unwrap();
         for header in content.chunks_mut(64).filter(|header| header.starts_with(b"EPOCH")) {
-            // docs/storage.md has the layout. The second and third fields are the hash of the boot ID.
+            // docs/internals/storage.md has the layout. The second and third fields are the hash of the boot ID.
             header[20..36].fill(0);
             let checksum = crc32c::crc32c(&header[..60]);
             header[60..].copy_from_slice(&checksum.to_le_bytes());

@@ -1,4 +1,4 @@
-//! Legal requests that press on the memory of node processes. See `docs/memory.md`.
+//! Legal requests that press on the memory of node processes. See `docs/operate/memory.md`.
 
 mod buffers;
 mod listings;

@@ -42,7 +42,7 @@ async fn id_that_a_settled_jump_has_expired_stays_expired_after_two_restores() {
     }
 }
 
-/// The offset of the content of a snapshot's first chunk, which holds the epoch; see `docs/storage.md`.
+/// The offset of the content of a snapshot's first chunk, which holds the epoch; see `docs/internals/storage.md`.
 const FIRST_CHUNK_OFFSET: usize = 64 + 12;
 /// An offset in a snapshot's header, without which no chunk is used.
 const FILE_HEADER_OFFSET: usize = 20;

@@ -1,4 +1,4 @@
-//! Runs the rotations of `docs/security.md` as they are written, and reloads bad certificates.
+//! Runs the rotations of `docs/operate/security.md` as they are written, and reloads bad certificates.
 
 use std::fs;
 use std::io::Write;
@@ -13,7 +13,7 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 use super::*;
 
-const MANUAL: &str = include_str!("../../../../docs/security.md");
+const MANUAL: &str = include_str!("../../../../docs/operate/security.md");
 
 /// A TLS cluster, with separate copies of the credentials for the operator, the nodes and the clients.
 struct Deployment {

@@ -1,4 +1,4 @@
-//! What counts as a problem of a node. `docs/troubleshooting.md` states the same thresholds.
+//! What counts as a problem of a node. `docs/operate/runbook.md` states the same thresholds.
 
 use std::time::Duration;
 

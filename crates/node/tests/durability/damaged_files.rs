@@ -320,7 +320,7 @@ fn start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more(
 /// beside the `log_bytes` that the log may gain, and so far less than a second copy.
 fn split_all_ranges(log_bytes: u64) -> Fixture {
     let mut fixture = Fixture::new();
-    // docs/storage.md: data_bytes + 3 × max_log_bytes + 2 × the largest range.
+    // docs/internals/storage.md: data_bytes + 3 × max_log_bytes + 2 × the largest range.
     fixture.data.set_capacity((24 + 3 * 4 + 2 * 2) << 20);
     let list_keys = |suffix| (0..12).map(move |index| format!("a{index:02}{suffix}"));
     let split_ranges = |fixture: &mut Fixture, suffix| {
