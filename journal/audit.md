@@ -86,7 +86,7 @@ A second model that wrote none of the store's code extended the audit for releas
 |---|---|---|
 | `removed-long-lived-id-executes-again` | 121 | 80 violations |
 | `relay-hides-an-open-attempt` | 123 | 2 violations: a refused write had executed. |
-| `stream-commits-below-a-majority` | 122 | Missed in 343,869 attempts. Only the simulator's check of the votes covered the quorum; the audit [now catches it](bug-audit-misses-a-small-quorum.md). |
+| `stream-commits-below-a-majority` | 122 | Missed in 343,869 attempts. Only the simulator's check of the votes covered the quorum; the audit [now catches it](bugs/tests/audit-misses-a-small-quorum.md). |
 
 The runs used release builds without link-time optimization, on 32 shared cores at a load average of 20 to 120.
 

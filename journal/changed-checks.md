@@ -8,10 +8,10 @@ or need a note; they judged the others as strict or stricter.
 | The simulator's final retries (`b4018e0`) | One deadline again, instead of one per 64 writes. With a data limit and over 250 open writes, the nodes also get the default `max_pending_bytes`. | Stricter in most runs, and weaker in those. The nodes keep their small `max_pending_bytes` again. | Restored |
 | `check_complete_votes`, `record_damage` and `recover_copy` (`b4018e0`) | They skip a set below a majority, read unobserved copies, and retry a downgraded node with the latest release. | Slightly weaker; each ends a false alarm | Kept |
 | `check_foreign_boot` (`3ab2d06`), which is new in this release | A restored segment brings all boots of its backup back. | Narrowly weaker than its first form. It now brings back only the backup's boots that the segment records. A checkpoint lists the log's earlier boots, so its writers alone would be too few. | Tightened |
-| `empty_node_joins_through_another_node_if_its_seed_is_down_or_empty` | Replaced by two tests, because it required the cause of [a bug](bug-empty-node-identity.md) | Stricter on safety, and weaker on availability | Kept |
+| `empty_node_joins_through_another_node_if_its_seed_is_down_or_empty` | Replaced by two tests, because it required the cause of [a bug](bugs/cluster-identity/empty-node-identity.md) | Stricter on safety, and weaker on availability | Kept |
 | The dashboard's `full disk` | It waits for the gossip, and keeps its assertions. | The gossip may take 60 s | Kept |
 | `.ci/suites/mutants` (`ad5322e`, `2b17758`) | A script's node error or wrong response also catches a mutant, as a seed's does. | Slightly weaker. The second commit is sound: `Response` is a safety failure, which a seed always counted, and the scripts pass without a mutant. | Kept |
-| `removal_without_a_selected_record_leaves_its_trace` | It passes `--repeat-version-2`, because an empty removal's trace [was a bug](bug-empty-removal-expired-ids.md). | Weaker without that option | Kept |
+| `removal_without_a_selected_record_leaves_its_trace` | It passes `--repeat-version-2`, because an empty removal's trace [was a bug](bugs/request-ids/empty-removal-expired-ids.md). | Weaker without that option | Kept |
 | The simulator's operator | It always accepted dropped frames. | No seed covered a plain confirmation | Restored |
 | The simulator's removals | They did not send the command line's new step. | Weaker in effect | Restored |
 | `copy_in_dependency_order_is_one_point_of_the_history`, `node_that_only_its_peers_reach_is_not_declared_lost` | A shorter delay; a shorter expected text | Weaker | Restored |
@@ -48,7 +48,7 @@ A model that had not written the change read each one. It also ran the test unle
 | `a621d54` | Odd seeds remove IDs with fingerprints. | The check is stricter (read only). Only even seeds run the earlier step, and no run mixes both. | Kept |
 | `2e5d0fa`, `916e768` | Two process tests that required the deletion of live records are deleted, and a third has shorter lifetimes. | Weaker (read only), until `running_nodes_free_the_records_from_a_forward_jump_when_their_lifetime_has_elapsed` covered a running node again. | Restored |
 | `adef441` | Four tests are deleted with the replacement of IDs and the exchange of times, which `12f34a1` had added. | Weaker (read only), as the behavior is withdrawn. The Rust and Python cases in which no ID may be replaced are restored. | Restored |
-| `0f6696c` | The scripts of `closed_epochs.rs` move within the failure timeout, and one of `damaged_files.rs` drains at version 3. | The first are as strict, with narrower inputs. The second was weaker, and now has a variant at version 4. Without [their fix](bug-quarantined-holder-after-move.md), both variants fail on a counter, and neither stalls as the first form did. | Partly restored |
+| `0f6696c` | The scripts of `closed_epochs.rs` move within the failure timeout, and one of `damaged_files.rs` drains at version 3. | The first are as strict, with narrower inputs. The second was weaker, and now has a variant at version 4. Without [their fix](bugs/placement/quarantined-holder-after-move.md), both variants fail on a counter, and neither stalls as the first form did. | Partly restored |
 | `bbc7059` | The script of the drain's stall is deleted, because its setup cannot succeed at version 4. | Weaker in kind (read only). Its replacements assert whether a move occurs, and lose no target. | Kept |
 | `c4bfa8a` | The expected failure of packet loss drops 50% instead of 30%, where it had begun to pass. | Weaker (read only): it no longer observes 30%. Neither outcome can fail CI. | Kept |
 | `be61cb1` | The setup of an ambiguous closing waits for all four votes instead of two. | Stricter (read only). The old setup could leave a write with one vote, and then failed. | Kept |
@@ -56,7 +56,7 @@ A model that had not written the change read each one. It also ran the test unle
 | `4d1b8d2` | Tests expect `UNKNOWN` for a refused write under `ONCE`, and a process test replaces an expected failure. | As strict or stricter (read only). The audit took those replies for unknown outcomes, so it no longer checked that they have no effect. | Restored |
 | `bb546e6` | The simulator counts no repaired damage again. | Stricter (read only): it admits more faults, and excuses fewer. | Kept |
 | `f0a3c94` | The audit counts a refused attempt under `ONCE` as refused again. | Stricter (read only) | Kept |
-| `601eac0` | `remnant_of_the_previous_release_does_not_hide_lost_request_records`, which `713c028` had added, reverts every file except the remnant. | Weaker (read only). Its assertion after a real start of 0.2.0 became [an expected failure](bug-salvage-earlier-remnant.md). | Kept |
+| `601eac0` | `remnant_of_the_previous_release_does_not_hide_lost_request_records`, which `713c028` had added, reverts every file except the remnant. | Weaker (read only). Its assertion after a real start of 0.2.0 became [an expected failure](bugs/salvage/salvage-earlier-remnant.md). | Kept |
 | `c1986c4`, `bd21cf4` | Tests of a full node's retry and of restores under slow clocks expect the new refusals. | As strict or stricter (read only). `id_that_a_jump_has_expired_stays_expired_after_the_loss_of_a_snapshots_epoch` is slightly weaker: its salvage now has a right clock. | Kept |
 | `06640ad` | The salvage's test of an intact majority beside a later epoch without commands | Stricter | Kept |
 | `91598ef` | `skipped_writes_are_copied_unless_a_later_write_has_replaced_them` expected a saved remnant to get no write back. | Weaker. The restored test is identical to the old one, but covers only saved remnants; `skipped_writes.rs` and a new test of deletes cover replayed ones. By reading, two tests in that file can pass without their trigger. | Restored |
@@ -82,7 +82,7 @@ These verdicts rest on reading alone.
 | `clients.rs`, `upgrade.rs`, `dials.rs`, `operator.rs` | An extracted function, parameters and a counter | As strict |
 | `votes.rs` | It checks collected prefixes, and counts the votes of an interrupted sync that a start finds. It skips an epoch that names less than a majority. | Stricter on safety. The skipped epoch must execute nothing, so the old check was wrong there. |
 | `faults/file_damage.rs` | After a format error, a downgraded node's copy opens with the latest release. | The old check was wrong: `handle_version_refusal` permits the same refusal at a real start. A format error from damage still fails. |
-| `faults/clocks.rs` | A delayed repair no longer exempts new IDs. The nodes get `fast_clocks_from_s`. | The check is stricter. No seed requires a repair without that setting, because such a repair [was a bug](bug-upgrade-under-slow-clocks.md). The same holds for `upgrade/future_horizon.rs`. |
+| `faults/clocks.rs` | A delayed repair no longer exempts new IDs. The nodes get `fast_clocks_from_s`. | The check is stricter. No seed requires a repair without that setting, because such a repair [was a bug](bugs/request-ids/upgrade-under-slow-clocks.md). The same holds for `upgrade/future_horizon.rs`. |
 | `faults/damage.rs` | A move's target can be emptied beyond a minority. The operator accepts dropped frames 2 s after a plain confirmation. | Stricter in its faults. Weaker on availability, since a dropped frame can now need an operator. |
 | `mutants/disks.toml`, `closing.toml`, `reads.toml`, `state.toml`, `id_removal.toml` | The patterns follow the code. | As strict. No mutant is removed, and no existing one became a stall. |
 | `upgrade/rolling.rs`, `recorded_files.rs`, `recorded_backup.rs` | They add version 3. `recorded_files.rs` opens its directory without the lock, on which it asserted nothing. | Stricter |
@@ -105,8 +105,8 @@ And the undamaged members' directories, without the one with the bad sector, are
 
 | Lead | Result | Evidence |
 |---|---|---|
-| `awaits_parent_removal` assumes that running peers reach each other | It stalls [a split that a node has missed](bug-parent-beside-its-parts.md), if every connected majority includes that node. | A script |
-| A directory page has a lost member, but not yet the route that closed its epoch | The quorum that counts lost members now [asks the configuration log](bug-closed-epoch-closed-again.md), whatever the directory has. The log's own route is in every page. | Reading |
+| `awaits_parent_removal` assumes that running peers reach each other | It stalls [a split that a node has missed](bugs/consensus/parent-beside-its-parts.md), if every connected majority includes that node. | A script |
+| A directory page has a lost member, but not yet the route that closed its epoch | The quorum that counts lost members now [asks the configuration log](bugs/consensus/closed-epoch-closed-again.md), whatever the directory has. The log's own route is in every page. | Reading |
 | A stale accepted split and one rollback pass `is_within_part` | They can, but only with a quorum that tolerates no rollback, and while some part is unrecorded or on its first route. That part has then lost a majority of its disks. A part that has moved does not fork: the stale closing names the earlier boots, so no majority votes in it, and its own closing is refused. | Reading only |
 | A replica whose rollback is found at run time still donates | It does, until its next start. Its image is a state that the node really had, like that of a paused donor. The receiver keeps its own trust level and votes, and refuses an image that lacks a command that it has executed. No loss was found. | Reading; peers detected 348 rollbacks in 1,000 passing seeds of `damage-catch-up` |
 
@@ -131,10 +131,14 @@ And the undamaged members' directories, without the one with the bad sector, are
 At `91598ef`, the customer's sweep injected 4,598 faults into its ten operations, and found no wrong outcome. Nor did 4,873 trials at `2814042`, with only half of those of a start on a damaged snapshot. It ran from a copy with three changes:
 
 - It inverts the last byte of a file that is shorter than its fixed offset.
-- The reference salvage of an earlier release's only replica may have status 1, which is [a known cost](bug-truncation-before-upgrade-record.md).
+- The reference salvage of an earlier release's only replica may have status 1, which is [a known cost](bugs/storage/truncation-before-upgrade-record.md).
 - A node now opens, renames and removes its files through its directory's descriptor with raw system calls. A fault shim in `LD_PRELOAD` sees those only in a build with
   `--features rustix/use-libc`, and must intercept the `*at` calls.
 
 ## Boot IDs of the simulator
 
 `boot_history.rs` seeded its generator with the node ID, so a run whose seed equalled that ID could repeat the IDs of the earlier boots. It now uses another seed. No check or run seed has changed. A model that had not written the change found it as strict: without it, seed 2 reports a false rollback, and with it five mutants of boots and markers are still caught.
+
+## State at 0.3.0
+
+Partly fixed; FD3 in the customer's list. Eased checks: all of the customer's list are [restored or confirmed](changed-checks.md), and two tests of this release are weaker than their predecessors. Test: See the entry. Cost: .

@@ -16,6 +16,6 @@ later. Those take the slow path too, so the strongly connected component never c
 
 That commit's test failed 513 of its 750 writes without the hold, and none with it. But the fault tests of a large switch from dependency order
 then failed on a busy machine: their origins held most writes, so the sealer's log reached 15,000 and 31,000 commands instead of the required 40,000.
-No answer was wrong. [A narrower hold](bug-contended-key-times-out.md) has since fixed the fault, with those tests unchanged.
+No answer was wrong. [A narrower hold](bugs/consensus/contended-key-times-out.md) has since fixed the fault, with those tests unchanged.
 
 At the opening's full rate, the strict pin failed 1,270,855 requests in 60 s.

@@ -74,3 +74,7 @@ record a switch message, probably the tails of the failed lanes that they share,
 | `parent_closes_when_its_only_closer_loses_the_parts_with_the_snapshot_of_the_parent`, `parent_closes_when_its_only_closer_has_quarantined_parts` | No schedule stalls. They fail only because the counter `split_announced` is 0. |
 | `fast_clocks_remove_no_young_id_and_ids_from_the_future_are_removable` | It passed in one of two runs. In the other, the booking executed twice. |
 | `datagram_with_a_flipped_bit_is_rejected_without_tls`, and the simulator's `salvage_combines_the_tails_of_leaderless_replicas` | Not run. |
+
+## At release 0.3.0
+
+Remaining cases without an expected failure: 190,000 ranges, an exit on a frozen file system, a restore's cutoff from one machine's clock, a bare majority at 20% packet loss (only one link's delay has one), a load whose split fails, a rollback that an import's sample misses, a mistyped name on the only upgraded node, and Redis clients that hold the buffers with queued writes.

@@ -53,4 +53,4 @@ So these links show no gain over the old fixed rate beyond a quarter, and no run
 
 - **A returning node exceeded its bound** by an image per donor, and without limit if a majority needed it. Unfinished images now count. Beyond the node's room plus one range only the largest continues, and none may take the resident memory above 98% of its limit.
   One range still passes `max_data_bytes`, within the bound: a node that refused it would never become full, and its replicas would not move.
-- **A repair waited for a slow target**, because any part counted as progress. Progress is now a 32nd of the base rate over the move's timeout. It halves with each refusal, because a timeout that ignored slow links had once [discarded nearly complete repairs](bug-move-timeout-discards-repair.md).
+- **A repair waited for a slow target**, because any part counted as progress. Progress is now a 32nd of the base rate over the move's timeout. It halves with each refusal, because a timeout that ignored slow links had once [discarded nearly complete repairs](bugs/placement/move-timeout-discards-repair.md).

@@ -12,4 +12,4 @@ answered from its request record.
 
 **The audit.** A slow node's hold doubled with any stall within 120 s of the last hold, so unrelated faults added up to 320 s, beyond the
 audit's 90 s. A cap of 60 s was rejected: a node with a slow disk looks healthy without load, and would disturb its ranges five times as often. A
-cause that remains shows as soon as the node has load again, so only a stall within 30 s now counts as a relapse. Four relapses in a row could still exceed 90 s, so the hold [has a cap after all](bug-slow-hold-outlasts-its-cause.md).
+cause that remains shows as soon as the node has load again, so only a stall within 30 s now counts as a relapse. Four relapses in a row could still exceed 90 s, so the hold [has a cap after all](bugs/slow-members/slow-hold-outlasts-its-cause.md).

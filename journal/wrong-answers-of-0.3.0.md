@@ -5,7 +5,7 @@ The rows are those of the first table of known issues in the README at `95d4efa8
 | Row | Result | Test or argument |
 |---|---|---|
 | 1 | Fixed | `durability::last_frame::only_replica_of_an_earlier_release_does_not_serve_without_an_*_frame`; fails with the rule reverted |
-| 2 | Upgrade step | Only checkpoints of 0.2.0 or earlier do not identify their files. [No node can tell](bug-snapshot-of-another-log.md) the wrong file from a sound one. |
+| 2 | Upgrade step | Only checkpoints of 0.2.0 or earlier do not identify their files. [No node can tell](bugs/storage/snapshot-of-another-log.md) the wrong file from a sound one. |
 | 3 | Fixed; upgrade step for earlier removals | `durability::migration::frame_below_version_4_is_refused_*`; fails with the rule reverted |
 | 4 | The older copy is fixed; the reverted machine is in the fault model | `salvage_of_a_majority_with_an_older_copy_is_incomplete`; fails on 0.3.0 |
 | 5, 7, 25 | Fault model | [Faults that no node can see](../docs/reference/guarantees.md#faults-that-no-node-can-see). `cluster_id` guards row 25. |
@@ -25,7 +25,7 @@ The rows are those of the first table of known issues in the README at `95d4efa8
 | 22 | Fixed | `remnant_of_an_earlier_release_that_may_repeat_a_write_replaces_no_exact_state`; fails with the rule removed |
 | 23 | Fixed; as row 21 | `each_key_comes_from_the_directory_with_its_highest_version`; fails on 0.3.0 |
 | 24 | Fixed | `skipped_write_is_copied_into_a_saved_remnant`; fails on 0.3.0 |
-| 26 | Old nodes have ended; upgrade step for clients of 0.2.0; [a copy with the same name](bug-copy-with-same-name.md) is in the fault model | [Outside the model](../docs/reference/guarantees.md#outside-the-model); a [review](review-of-redis.md) narrowed it by a refusal |
+| 26 | Old nodes have ended; upgrade step for clients of 0.2.0; [a copy with the same name](bugs/cluster-identity/copy-with-same-name.md) is in the fault model | [Outside the model](../docs/reference/guarantees.md#outside-the-model); a [review](review-of-redis.md) narrowed it by a refusal |
 | 28 | Fixed; a rollback that the import cannot see is in the fault model | `import_is_refused_after_a_rollback_of_overwritten_keys`, which fails on 0.3.0, and `running_import_repeats_a_block_that_a_rollback_has_lost` |
 | 29 | Fixed; a cut at a line end is in the fault model | `file_that_may_lack_data_is_refused`; fails on 0.3.0 |
 

@@ -1,7 +1,7 @@
 //! Lengthens the timeouts and spaces the policy's switches while nodes are short of CPU time.
 //!
 //! Overload delays every answer. With fixed timeouts that causes retries, suspicions and recoveries, whose work sustains
-//! the overload after its cause has ended. See `journal/bug-sustained-overload.md`.
+//! the overload after its cause has ended. See `journal/bugs/overload/sustained-overload.md`.
 
 /// Up to this processing delay, which admission holds under excess load, nothing changes.
 const NORMAL_DELAY_US: u64 = 30_000;

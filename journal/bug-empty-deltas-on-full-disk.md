@@ -1,26 +1,0 @@
-# With many ranges and almost no free space, a member that missed no write does not catch up, or exits
-
-Open. An independent test of the limits on images, by a model, found it. It needs a free space of about 2 kB per replica or less, far below `min_free_disk_bytes`.
-
-**Symptom.** Node 3 of 3 is paused for 7 s, in which clients only read. Node 2 is killed 12 s after it resumes.
-
-| Ranges | Free space | Result |
-|---|---|---|
-| 1,000 | 1 to 1.5 MiB | Node 3 installs no key range's image, and all ranges are unreadable. Commit 2370959 serves them, with 0 blocks left |
-| 3,000 | 8 MiB | The disk reaches 0 blocks, and about 300 ranges are unreadable |
-| 3,000 | 5 to 6.5 MiB | Node 3 exits with `No space left on device` |
-
-**Cause.** `has_image_space` compares the encoded parts of an image with the replica's share, an eighth of the free space divided by the replica count.
-
-1. A delta without data still has a header, which exceeds a share of under about 200 bytes. The limit on the sum of small deltas (5b58814) introduced this.
-2. A catch-up takes about 2.5 kB of disk per range, and only its image is charged. The rest is probably the records of the switch that names the member again; that was not traced.
-
-**Failed attempt.** With a minimum share of 1 KiB, the 1,000 ranges stay readable, but the disk ends with 0 free blocks (one run). That turns the first row into the last ones,
-in which the node loses all of its ranges, so it was not kept.
-
-**Untried.** Charge each catch-up a fixed overhead against one budget of the node, and spend it on ranges without a majority first. That would prevent the exit, but the
-ranges beyond the budget would still stall: at 2.5 kB each, 1,000 ranges do not fit into 1.5 MiB.
-
-**Tests.** `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` (`crates/simulator/tests/regressions/full_disk_images.rs`) is the expected failure for the first cause.
-`full_member_fetches_empty_deltas_that_are_within_its_shares` is its control. The simulator's reported free space does not fall with its writes, so the expected failure for the exit
-is a script, `tests/known_issues/core/catch_up_fills_disk.py`.

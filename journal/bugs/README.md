@@ -1,0 +1,356 @@
+# Bugs
+
+`scripts/generate_bug_index.py` generates this page. To add a bug, write
+`SUBSYSTEM/NAME.md` with a title and the lines `- Class:`, `- State:` and `- Test:`.
+
+The classes are model-labelled. A is lost data, a wrong answer, double execution or a
+security fault; B is a stall, a crash or a hang; C is another broken promise; D is a
+fault of the tests. A partly fixed bug has a remaining case, which its entry describes.
+A state "at 0.3.0" has not been updated since that release;
+`docs/known-issues.md` lists the bugs that are open now.
+
+## backups
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A removed ID executed again after a restore by an earlier release](backups/restore-by-earlier-release.md) | Upgrade step |
+| A | [A removed ID executed again after a restore into a target with slow clocks](backups/restore-cutoff-from-slow-target.md) | Fixed |
+| A | [A restore did not check the target's cluster version](backups/restore-into-earlier-version.md) | Fixed |
+| A | [A wrong clock of the command line set a restore's cutoff](backups/restore-cutoff-from-wrong-command-line.md) | Fixed |
+| A | [Backups lacked the expired request IDs, and depended on the source's clocks](backups/backup-expired-ids.md) | Partly fixed at 0.3.0 |
+| A | [In dependency order, a range's backup was a state that never existed](backups/backup-not-one-point.md) | Fixed |
+| A | [In timestamp order, a range's backup was a state that never existed](backups/backup-in-timestamp-order.md) | Fixed |
+| A | [Two backups into one directory destroyed each other](backups/concurrent-backups.md) | Fixed |
+| A | [`restore` exited with 0 although the target had answered a removed ID](backups/restore-ignored-removed-ids.md) | Fixed |
+| A | [`restore` exited with 0 without a key](backups/restore-omits-keys.md) | Fixed |
+| B | [A backup failed at its end if its only endpoint had died](backups/backup-endpoint-dies.md) | Fixed |
+| B | [A removed ID got `TRYAGAIN` after the restore of a salvage](backups/restore-returned-before-cutoff.md) | Partly fixed at 0.3.0 |
+| B | [A restore filled one copyset of a cluster that had room](backups/restore-fills-one-copyset.md) | Partly fixed at 0.3.0 |
+| B | [At a round trip of 400 ms, a backup in dependency order failed](backups/backup-fails-in-dependency-order.md) | Fixed |
+| C | [A deleted key of the target made the restore of an old backup refuse](backups/restore-refused-deleted-keys.md) | Fixed |
+
+## clients
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A Redis library reported a refusal for a write that was applied](clients/refusal-of-resent-write.md) | Fixed; the rest is in the fault model |
+| A | [A resent write without a request ID applies again](clients/resent-write-without-id.md) | In the fault model |
+| A | [After `fork()`, the Python client returned another process's response](clients/python-fork-swaps-responses.md) | Fixed |
+| B | [A Python client that was created before `fork()` hung or failed in the child](clients/python-unused-client-after-fork.md) | Fixed |
+| B | [A child's new Python client crashed its parent, and an inherited scan hung](clients/python-fork-crashes-parent.md) | Fixed |
+| B | [A large directory locked out the Rust client and the command line](clients/directory-too-large.md) | Partly fixed at 0.3.0 |
+| B | [A new Python client never passed a silent region](clients/python-silent-region.md) | Fixed |
+| B | [Failover failed behind a tunnel or load balancer, and for a malformed address](clients/failover-behind-proxies.md) | Fixed |
+| B | [No Rust client could connect behind two silent regions](clients/connect-behind-silent-regions.md) | Fixed |
+| B | [SIGTERM failed the calls of generated gRPC clients](clients/grpc-graceful-stop.md) | Fixed |
+| B | [Scans and large values never finished on a slow link](clients/slow-client-link.md) | Partly fixed at 0.3.0 |
+| B | [The Python client failed once the main thread had returned](clients/python-worker-thread.md) | Fixed |
+| B | [The Rust client panicked with a huge timeout](clients/extreme-client-durations.md) | Fixed |
+| B | [With tokens, an endpoint of another cluster failed every request](clients/foreign-endpoint-token.md) | Fixed |
+| C | [A Python process aborts if its first call has under four free file descriptors](clients/python-first-call-aborts-at-descriptor-limit.md) | Open at 0.3.0 |
+| C | [A float lifetime made permanent request IDs](clients/python-float-lifetime.md) | Fixed |
+| C | [A refusal blamed a missing majority although the range had one](clients/unavailable-message.md) | Fixed |
+| C | [A signal during a write lost its generated request ID](clients/signal-loses-request-id.md) | Fixed |
+| C | [An interrupt after a Python write's response lost its request ID](clients/python-interrupt-after-reply-loses-id.md) | Fixed |
+| C | [Python's `close()` in a signal handler deadlocked during the first call](clients/python-close-in-handler-deadlocks.md) | Fixed |
+| C | [Python's `load_endpoints` omits the file's `cluster_id`](clients/python-stale-cluster-file.md) | Fixed |
+| C | [Python's writes were refused after a clock correction](clients/python-cached-future-time.md) | Fixed |
+| C | [Writes ran past their timeout](clients/write-exceeds-timeout.md) | Fixed |
+
+## cluster-identity
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A client that had pinned no cluster executed a copy's commands on the original](cluster-identity/copy-unpinned-client-reaches-original.md) | Fixed |
+| A | [A write for a copy with the original's name executed on the original](cluster-identity/copy-with-same-name.md) | Partly fixed |
+| A | [An empty data directory passed for a new node](cluster-identity/empty-node-identity.md) | In the fault model |
+| A | [Commands for a copy of a cluster executed on the original](cluster-identity/copy-commands-reach-original.md) | Partly fixed at 0.3.0 |
+| B | [A cluster that restarted with new addresses stalled](cluster-identity/new-addresses-stall.md) | Partly fixed at 0.3.0 |
+| B | [A second process replaced a running node's entry](cluster-identity/duplicate-id-takeover.md) | Partly fixed at 0.3.0 |
+| C | [The error for a node with a wrong `cluster_name` named a remedy that does not work](cluster-identity/copy-misnamed-node-blocks-client.md) | Fixed |
+
+## consensus
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A move switched to targets that had deleted their copies](consensus/stale-learner-report.md) | Fixed |
+| A | [A rolled-back member waited for a command that the others had collected](consensus/fetch-below-collected.md) | Fixed |
+| A | [An epoch from before a move was closed a second time](consensus/closed-epoch-closed-again.md) | Fixed |
+| A | [The default read mode could answer with a stale value](consensus/lease-reads-by-default.md) | Fixed |
+| B | [A `leaderless` closing can be undecidable after reboots](consensus/undecidable-closing.md) | Open at 0.3.0 |
+| B | [A member that missed `declare-lost` stalled its ranges](consensus/fence-unknown-to-sealer.md) | Fixed |
+| B | [A member that returned late needed a copy instead of a closing](consensus/late-member-needs-copy.md) | Partly fixed at 0.3.0 |
+| B | [A node that missed a split stored its keys twice](consensus/parent-beside-its-parts.md) | Partly fixed at 0.3.0 |
+| B | [A split could not be chosen again after one part had a later route](consensus/split-closing-refused.md) | Fixed |
+| B | [A switch was taken over while it waited for a slow member of a bare majority](consensus/takeover-with-dead-minority.md) | Fixed |
+| B | [With many ranges, a request waited for sealers that had not visited its range](consensus/request-waits-for-idle-sealers.md) | Fixed |
+| B | [Writes to a contended key time out under a strict `leaderless` pin](consensus/contended-key-times-out.md) | Partly fixed at 0.3.0 |
+
+## disk-and-memory
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A full node answered *expired* from a fingerprint, and the ID executed later](disk-and-memory/full-node-expiry-from-fingerprint.md) | Fixed |
+| B | [A member with a full disk fetched its missing replicas until it exited](disk-and-memory/full-member-fetches-until-exit.md) | Fixed |
+| B | [A member with a full disk never fetched a missing replica, so one reboot stalled the range](disk-and-memory/full-member-stalls-range.md) | Fixed |
+| B | [A node that returns far behind exceeds its data limit](disk-and-memory/returning-node-exceeds-limit.md) | Open at 0.3.0 |
+| B | [A node with a full disk accepted moving replicas](disk-and-memory/moves-fill-full-disk.md) | Fixed |
+| B | [A repair or a drain waited for a full disk, although another node had room](disk-and-memory/full-disk-blocks-repair.md) | Fixed |
+| B | [Retries of removed IDs exhausted a full node's reserve permanently](disk-and-memory/retries-exhausted-reserve.md) | Fixed |
+| B | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](disk-and-memory/snapshots-without-disk-space.md) | Partly fixed at 0.3.0 |
+| B | [Splits kept a second copy of all data on disk](disk-and-memory/splits-exhaust-disk.md) | Fixed |
+| B | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](disk-and-memory/empty-deltas-on-full-disk.md) | Open at 0.3.0 |
+| C | [A full node refused the default add on an existing counter](disk-and-memory/full-node-refuses-counter-adds.md) | Fixed |
+| C | [The default `max_data_bytes` ignored `memory.high`](disk-and-memory/memory-high-ignored.md) | Fixed |
+
+## import-export
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A rerun of an import did not find its checkpoint](import-export/import-checkpoint-not-found.md) | Fixed |
+| A | [A resumed import omitted its first records after a return to older copies](import-export/import-resumes-after-rollback.md) | Fixed; the rest is in the fault model |
+| A | [A resumed import undid deletes and writes](import-export/import-resume-repeats-writes.md) | Fixed |
+| A | [A second CSV header became a record, and an export left a formula unescaped](import-export/csv-headers-and-formulas.md) | Fixed |
+| A | [A second import resumed from the checkpoint of one that still ran](import-export/concurrent-imports.md) | Fixed |
+| A | [An abandoned import of a stream made a later one skip records](import-export/import-stream-skips-records.md) | Fixed |
+| A | [An export was not durable, replaced a link, and trusted its temporary file](import-export/export-output-file.md) | Fixed |
+| A | [An import dropped, cut or mixed records, and exited with 0](import-export/import-misreads-files.md) | Fixed; the rest is in the fault model |
+| A | [An import into the original resumed the checkpoint of its copy](import-export/copy-import-resumes-other-cluster.md) | Partly fixed at 0.3.0 |
+| A | [An import that resumed after its request ID had expired wrote records twice](import-export/import-late-resume-writes-twice.md) | Fixed |
+| A | [An import that resumed from a checkpoint of 0.2.0 undid deletes](import-export/import-resumes-old-checkpoint.md) | Upgrade step |
+| B | [An import filled one node, because its split ignored its request records](import-export/import-split-ignores-request-records.md) | Fixed |
+| C | [A late resumed import treats keys that never had a value as uncertain](import-export/resumed-import-version-floor.md) | Open at 0.3.0 |
+| C | [A write that could not connect printed no JSON](import-export/json-missing-after-refusal.md) | Fixed |
+| C | [An import failed when its only endpoint stopped](import-export/import-reconnects-per-block.md) | Fixed |
+| C | [An import that resumed a checkpoint of 0.2.0 understated its uncertain records](import-export/old-checkpoint-understates-uncertain-records.md) | Partly fixed at 0.3.0 |
+| C | [Repeated imports of the same keys add nearly empty ranges](import-export/repeated-import-adds-ranges.md) | Open at 0.3.0 |
+
+## network
+
+| Class | Bug | State |
+|---|---|---|
+| A | [Any client certificate of the authority passed as a node](network/client-certificate-as-node.md) | Fixed |
+| B | [A paused stream lost its connection, or held uncharged memory](network/paused-stream-frames.md) | Fixed |
+| B | [Every starting node linked to the members of the configuration log](network/clock-links-to-configuration-log.md) | Fixed |
+| B | [Heavy packet loss made running nodes count as failed](network/packet-loss-fails-nodes.md) | Partly fixed at 0.3.0 |
+| B | [One caller's oversized key failed other callers' writes](network/oversized-probe.md) | Fixed |
+
+## operations
+
+| Class | Bug | State |
+|---|---|---|
+| A | [The command line and the Python client misreported outcomes](operations/command-line-outcomes.md) | Fixed |
+| A | [The voyage example leaked capacity, and recreated a deleted leg](operations/voyage-recovery.md) | Fixed |
+| B | [A blocked standard error stopped the node](operations/blocked-standard-error.md) | Fixed |
+| B | [A short last row of the overlay had a single relay](operations/short-overlay-row.md) | Fixed |
+| C | [A lost disk, refused connections and a read-only directory were not reported](operations/unreported-disk-and-connections.md) | Fixed |
+| C | [A table's output error was ignored](operations/table-output-error.md) | Fixed |
+| C | [An isolated empty node stayed ready, and a changed region was silent](operations/unreported-node-problems.md) | Fixed |
+| C | [Five faults of the dashboard's page](operations/dashboard-page.md) | Fixed |
+| C | [Invalid arguments gave a success or a misleading error](operations/arguments-without-effect.md) | Fixed |
+| C | [Pages of the manual contradicted each other](operations/contradictory-pages.md) | Fixed |
+| C | [The dashboard kept old credentials](operations/dashboard-stale-credentials.md) | Fixed |
+| C | [The status said "refuses writes" for a full node that had no key range](operations/status-of-full-node-without-ranges.md) | Fixed |
+| C | [`dev` was silent for 60 s while a range waited for the operator](operations/dev-waits-silently.md) | Fixed |
+
+## overload
+
+| Class | Bug | State |
+|---|---|---|
+| B | [Contending conditional puts kept large writes out](overload/large-write-starvation.md) | Partly fixed at 0.3.0 |
+| B | [Each replica kept the peak capacity of its queues](overload/replica-queue-capacity.md) | Fixed |
+| B | [Idle readers at the connection limit excluded the operator](overload/idle-connections-exclude-admin.md) | Partly fixed at 0.3.0 |
+| B | [Switches and retries sustained an overload](overload/sustained-overload.md) | Partly fixed at 0.3.0 |
+| C | [A node without any pending request refused requests as overloaded](overload/answered-requests-count-as-load.md) | Fixed |
+| C | [Slow uploads keep other clients' large writes refused](overload/slow-uploads-starve-writes.md) | Open at 0.3.0 |
+
+## placement
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A range stalled when the only holder of a move's successor was quarantined](placement/quarantined-holder-after-move.md) | Fixed |
+| A | [An abandoned move ran after its targets were removed](placement/abandoned-move.md) | Fixed, with an upgrade step |
+| A | [Balancing gave up an intact member of a degraded range](placement/balancing-a-degraded-range.md) | Partly fixed at 0.3.0 |
+| A | [Membership commands reported a refusal after an effect](placement/membership-partial-refusal.md) | Fixed |
+| B | [A dead member was not replaced beside a reachable spare node](placement/dead-draining-member-not-repaired.md) | Partly fixed at 0.3.0 |
+| B | [A move to a slow node never ended, and blocked its range's repair](placement/slow-target-blocks-repair.md) | Fixed |
+| B | [A refused balancing move blocked a repair](placement/refused-move-blocks-repair.md) | Fixed |
+| B | [A repaired replica became unusable through the move that removed it](placement/repaired-replica-quarantined-by-move.md) | Fixed |
+| B | [A waiting drain blocked the repair that it waited for](placement/waiting-drain-blocks-repair.md) | Fixed |
+| B | [Added nodes took no replica from a full node](placement/added-nodes-skip-a-node.md) | Partly fixed at 0.3.0 |
+| B | [Below cluster version 4, the margin for balancing blocked a drain](placement/drain-blocked-in-mixed-cluster.md) | Fixed |
+| B | [Healthy ranges were unreachable without the configuration log](placement/routes-need-configuration-log.md) | Fixed |
+| B | [The guards of `remove`, `declare-lost` and `can-stop` took doubt for safety](placement/membership-guards.md) | Fixed |
+| B | [The move timeout discarded a nearly complete repair](placement/move-timeout-discards-repair.md) | Partly fixed at 0.3.0 |
+| B | [The repair of a version 1 horizon came too late](placement/version-1-repair-delayed.md) | Fixed |
+| B | [`cluster add` admitted a node below the cluster version](placement/add-below-cluster-version.md) | Partly fixed at 0.3.0 |
+| C | [A blocked drain named no cause if the absent member was draining too](placement/blocked-drain-without-cause.md) | Fixed |
+| C | [A drain waited indefinitely for a slow member](placement/drain-waits-for-slow-member.md) | Fixed |
+| C | [`can-stop` permitted stopping the target of a move](placement/can-stop-ignored-move-target.md) | Fixed |
+
+## policy
+
+| Class | Bug | State |
+|---|---|---|
+| B | [Read-mostly ranges switch without end](policy/read-mostly-ranges-flap.md) | Fixed |
+| C | [A switch that opened late kept a range from following its writers](policy/late-opening-hides-demand-change.md) | Fixed |
+
+## redis
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A healthy node made redis-py send a pipeline 11 times](redis/redis-backpressure-resend.md) | Fixed |
+| A | [A node's exit truncated the errors of a Redis pipeline](redis/redis-exit-truncates-errors.md) | In the fault model |
+| A | [A pipelined command ran behind a failed one on its key](redis/redis-pipeline-order.md) | Promise changed |
+| A | [A shutdown reversed two pipelined writes of one key](redis/redis-shutdown-order.md) | Fixed |
+| A | [Commands behind a refused `SELECT` overwrote database 0](redis/redis-select-ignored.md) | Fixed |
+| A | [Other connections' waiting replies made redis-py resend a small pipeline](redis/redis-waiting-replies-exhaust-buffers.md) | Fixed |
+| A | [Small replies made a node close Redis connections that were reading](redis/redis-small-replies-evict.md) | Fixed |
+| A | [`INCRBY` reported a success that had not happened](redis/incrby-false-success.md) | Fixed |
+| B | [A Redis connection kept its largest input buffer](redis/redis-input-buffer.md) | Fixed |
+| B | [A large Redis pipeline deadlocked](redis/redis-pipeline-deadlock.md) | Fixed |
+| B | [One `SCAN MATCH` blocked a node for seconds](redis/redis-match-blocks-node.md) | Fixed |
+
+## request-ids
+
+| Class | Bug | State |
+|---|---|---|
+| A | [*Expired* and *cancelled* did not last](request-ids/final-answers-that-did-not-last.md) | Fixed |
+| A | [A backward step soon after a start deleted live request records](request-ids/backward-step-deleted-live-records.md) | Partly fixed at 0.3.0 |
+| A | [A leader with a slow clock ordered a proposal that had expired in a partition](request-ids/slow-leader-orders-expired-backlog.md) | Promise changed |
+| A | [A node whose monotonic clock had stopped executed expired IDs](request-ids/frozen-node-executes-expired-id.md) | Partly fixed at 0.3.0 |
+| A | [A proposal executed long after its ID's lifetime, after a partition without a majority](request-ids/proposal-expired-in-partition.md) | Promise changed |
+| A | [A removal with `--older-than 0s` took IDs from after its cutoff](request-ids/removal-after-cutoff.md) | Fixed |
+| A | [A second start with slow clocks erased a stored correction](request-ids/second-slow-start-erased-jump.md) | Fixed |
+| A | [A write that a peer had applied could be reported as refused](request-ids/expired-retry-reported-as-refused.md) | Fixed |
+| A | [A write without an ID failed after a step of a starting node's clock](request-ids/generated-id-after-own-clock-step.md) | Fixed |
+| A | [After a pause of the voters, an expired write executed after a read that missed it](request-ids/read-after-pause-precedes-expired-write.md) | Promise changed |
+| A | [After freezes of all nodes, one after the other, every node executed expired IDs](request-ids/sequential-freezes-execute-expired-id.md) | Partly fixed at 0.3.0 |
+| A | [An ID executed once after its lifetime under slow clocks](request-ids/slow-clock-executes-expired-id.md) | Promise changed |
+| A | [An upgrade from version 1 under slow clocks let deleted IDs execute again](request-ids/upgrade-under-slow-clocks.md) | Fixed |
+| A | [Gossip that had waited made right clocks look slow](request-ids/delayed-clock-readings.md) | Partly fixed at 0.3.0 |
+| A | [IDs with a lifetime executed again after a removal](request-ids/removed-ids-without-trace.md) | Fixed, with an upgrade step |
+| A | [One write applied twice when its node's own retry overlapped a removal](request-ids/node-retry-after-removal.md) | Fixed |
+| A | [Slow clocks made a young permanent ID look old](request-ids/young-id-looked-old.md) | Fixed |
+| A | [Slow disks let expired request IDs execute](request-ids/clock-reading-waits-for-sync.md) | Fixed |
+| A | [The previous command line still removed cancellations](request-ids/old-command-line-removed-cancellations.md) | Fixed |
+| A | [With a node down, one clock that is under 15 s behind makes expired IDs execute](request-ids/small-clock-step-beside-stopped-node.md) | Fixed for one slow clock |
+| B | [A node kept a corrected time for its request IDs](request-ids/id-time-without-clock-majority.md) | Fixed |
+| B | [A node without a confirmed time refused live IDs as being in the future](request-ids/unconfirmed-time-refuses-live-id.md) | Fixed |
+| B | [A removal that selected nothing expired new IDs](request-ids/empty-removal-expired-ids.md) | Fixed |
+| B | [A restart or a rebuild ended the exemption of version 1 request records](request-ids/record-exemption-lost.md) | Partly fixed at 0.3.0 |
+| B | [A short forward jump of the clocks filled a node permanently](request-ids/future-records-filled-node.md) | Partly fixed at 0.3.0 |
+| B | [After a forward jump of skewed clocks, no node executed IDs with short lifetimes](request-ids/skewed-clocks-look-like-a-pause.md) | Fixed |
+| B | [After freezes of all nodes and a forward jump, IDs with short lifetimes time out](request-ids/jump-after-freezes-stalls-live-ids.md) | Open at 0.3.0 |
+| B | [An expired ID was refused as unavailable on every retry](request-ids/expired-id-refused-on-every-retry.md) | Fixed |
+| B | [An expired ID with a long lifetime was refused on every retry](request-ids/expired-id-with-long-lifetime-refused.md) | Fixed |
+| B | [Clients kept a time that the cluster had corrected](request-ids/client-time-from-isolated-node.md) | Partly fixed at 0.3.0 |
+| B | [New request IDs were answered as expired](request-ids/generated-ids-expired.md) | Partly fixed at 0.3.0 |
+| B | [Records from a forward jump still filled a node in two cases](request-ids/other-future-records-filled-node.md) | Fixed |
+| B | [Records of fast clocks with many or long lifetimes, or from a start, kept a cluster full](request-ids/future-records-other-lifetimes.md) | Partly fixed at 0.3.0 |
+| C | [A generated ID was answered as expired just after slow clocks were corrected](request-ids/generated-id-expired-at-correction.md) | Partly fixed at 0.3.0 |
+| C | [A generated ID was answered as expired until the next tick](request-ids/generated-id-expired-before-tick.md) | Fixed |
+| C | [A node that has just started leaves a future ID to a peer with a fast clock](request-ids/future-id-forwarded-to-fast-clock.md) | Open at 0.3.0 |
+| C | [A past `fast_clocks_from_s` used up the repair of a range](request-ids/past-time-used-up-repair.md) | Fixed |
+| C | [A removal missed old IDs after `cluster init` under fast clocks](request-ids/removal-after-future-init.md) | Partly fixed at 0.3.0 |
+| C | [A starting node with a slow clock reports an unknown outcome with an expired ID](request-ids/unknown-write-has-expired-id.md) | Open at 0.3.0 |
+
+## rollbacks
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A confirmed copy and its original were both trusted](rollbacks/moved-directory-confirmed.md) | Partly fixed at 0.3.0 |
+| A | [A link reset erased the evidence of a rollback](rollbacks/rollback-report-sent-once.md) | Fixed |
+| A | [A long history of restarts hid a foreign boot](rollbacks/foreign-boot-after-many-restarts.md) | Fixed |
+| A | [A node overwrote the snapshots of a volume that was mounted after its start](rollbacks/late-mount.md) | Fixed |
+| A | [A retry of a removed permanent ID executed again](rollbacks/removed-permanent-id-executes.md) | Fixed |
+| A | [A truthful `confirm-disks` lost a write](rollbacks/confirm-disks-statement.md) | Fixed |
+| A | [Reverted machines and two rollbacks can lose acknowledged writes](rollbacks/reverted-machines.md) | In the fault model |
+| B | [A catch-up discarded the confirmation of a disk](rollbacks/confirmation-lost-in-catch-up.md) | Fixed |
+| B | [A copyset kept an outdated directory](rollbacks/outdated-directory-of-listed-member.md) | Fixed |
+| B | [A late report about a replaced disk stalls an intact majority](rollbacks/late-report-of-replaced-disk.md) | Open at 0.3.0 |
+| B | [A second reboot on an older copy made the right volume unusable](rollbacks/second-reboot-on-older-copy.md) | Partly fixed at 0.3.0 |
+| B | [A survivor with a new address could not be confirmed](rollbacks/moved-node-blocks-confirmation.md) | Fixed |
+| B | [After a downgrade, a rebuilt log counted as damaged](rollbacks/stale-synced-position.md) | Partly fixed at 0.3.0 |
+| B | [The marker of another continuation made an intact directory unusable](rollbacks/marker-of-another-continuation.md) | Partly fixed at 0.3.0 |
+| B | [The return of a whole cluster to older copies named no condition on the copies](rollbacks/return-to-staggered-copies.md) | Open, outside the fault model at 0.3.0 |
+| B | [`confirm-disks --restored` ignored an outdated `--listing`](rollbacks/confirm-disks-ignores-outdated-listing.md) | Fixed |
+| B | [`declare-lost` fenced a running, rebooted node without `--force`](rollbacks/declare-lost-fences-rebooted-node.md) | Fixed |
+| C | [Nodes did not report `unverified-disks`](rollbacks/unverified-disks-not-reported.md) | Fixed |
+
+## salvage
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A remnant of an earlier release hid the loss of request records](salvage/salvage-earlier-remnant.md) | Partly fixed at 0.3.0 |
+| A | [A salvage could give status 0 beside a remnant with a later write](salvage/salvage-unmarked-commit.md) | Fixed |
+| A | [A salvage dropped skipped writes that an intact directory had](salvage/salvage-skipped-writes.md) | Partly fixed at 0.3.0 |
+| A | [A salvage dropped skipped writes whose request records had expired](salvage/salvage-expired-record.md) | Fixed |
+| A | [A salvage evaluated version conditions without the version floor](salvage/salvage-lost-version-floor.md) | Fixed |
+| A | [A salvage replaced an acknowledged write by uncommitted attempts](salvage/salvage-uncommitted-attempt.md) | Fixed |
+| A | [A skipped write that had failed made a salvage drop a later one](salvage/salvage-inflated-version.md) | Fixed |
+| A | [A stale image or a later remnant replaced the last copy of a write](salvage/remnants-replaced.md) | Fixed |
+| A | [After a salvage, the request IDs of missing keys counted as unused](salvage/salvage-missing-keys-ids.md) | Fixed |
+| A | [After the salvage of a damaged snapshot, an applied request ID executed again](salvage/salvage-lost-request-records.md) | Partly fixed at 0.3.0 |
+| A | [In a salvage, one damaged directory overrode an intact majority](salvage/salvage-remnant-outranks-majority.md) | Partly fixed at 0.3.0 |
+| A | [One start of the damaged node made a salvage drop all skipped writes](salvage/salvage-saved-remnant.md) | Fixed |
+| A | [One uncommitted command made a salvage drop the skipped writes of its key](salvage/salvage-uncommitted-tail.md) | Fixed |
+| A | [`salvage` accepted an older copy from before a split](salvage/salvage-older-copy-across-split.md) | Fixed |
+| A | [`salvage` applied a logged retry a second time](salvage/salvage-replays-retry.md) | Partly fixed at 0.3.0 |
+| A | [`salvage` called a range complete although a given log showed a later commit](salvage/salvage-ignores-lost-replica.md) | Fixed |
+| A | [`salvage` exits with 0 on an older copy of a directory](salvage/salvage-older-copy.md) | Fixed |
+| A | [`salvage` ignored an uncertain end of a move's target](salvage/salvage-successor-log-end.md) | Fixed |
+| A | [`salvage` took a truncated segment for intact](salvage/salvage-truncated-segment.md) | Fixed |
+| A | [`salvage` trusted a second reading that differed from the first](salvage/salvage-second-reading.md) | Fixed |
+| A | [`salvage` trusted four directories of which two were truncated](salvage/salvage-two-truncated-directories.md) | Fixed |
+| A | [`salvage` used a foreign file, ignored intact ones, and stopped at a file's error](salvage/salvage-sources.md) | Fixed |
+| C | [A damaged snapshot made a start need memory quadratic in a split's parts](salvage/salvage-start-quadratic-memory.md) | Fixed |
+| C | [A salvage needed CPU time quadratic in a split's parts](salvage/salvage-merge-cpu-time.md) | Fixed |
+| C | [`salvage` calls an intact bare majority of an earlier release incomplete](salvage/salvage-rejects-intact-old-majority.md) | Open at 0.3.0 |
+| C | [`salvage` exited with 1 although it had written no backup](salvage/salvage-status-without-backup.md) | Fixed |
+
+## slow-members
+
+| Class | Bug | State |
+|---|---|---|
+| B | [A node with a stalled disk answered no request](slow-members/stalled-disk-no-answer.md) | Fixed |
+| B | [A raised failure timeout and a slow disk caused endless switches](slow-members/raised-timeout-switch-loop.md) | Fixed |
+| B | [A slow member postponed a catch-up that its range needed](slow-members/slow-member-stalls-range.md) | Fixed |
+| B | [A slow member postponed its copy because it counted a lost voter](slow-members/slow-member-counts-lost-voter.md) | Fixed |
+| B | [Members disagree about who is distant, and switch without end](slow-members/distant-member-flaps.md) | Fixed |
+| B | [Slow disks on a majority caused endless switches](slow-members/slow-majority-switch-loop.md) | Partly fixed at 0.3.0 |
+| C | [A request's timeout started again when a stalled sync ended](slow-members/timeout-restarts-after-stall.md) | Fixed |
+| C | [A very slow disk was not reported as one](slow-members/slow-disk-misreported.md) | Fixed |
+| C | [The second sync halved the limits for a slow disk](slow-members/second-sync-halved-slow-disk-limits.md) | Fixed |
+| C | [The status and scrapes failed on slow disks while writes succeeded](slow-members/status-failed-on-slow-disks.md) | Fixed |
+| C | [`cluster status` called a switching cluster stalled](slow-members/false-stall-in-switch.md) | Fixed |
+| D | [A node that was no longer slow did not vote for minutes](slow-members/slow-hold-outlasts-its-cause.md) | Fixed |
+
+## storage
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A replica with a dropped frame counted among four usable answers](storage/dropped-frame-in-quorum.md) | Fixed |
+| A | [A snapshot that the log did not vouch for was trusted](storage/snapshot-of-another-log.md) | Upgrade step |
+| A | [A start accepted a cut that also removed the record of the upgrade](storage/truncation-before-upgrade-record.md) | Partly fixed at 0.3.0 |
+| A | [A start accepted a truncated segment](storage/start-on-truncated-segment.md) | Fixed |
+| A | [After a reboot, a damaged last frame counted as torn](storage/damaged-last-frame.md) | Fixed |
+| A | [After an unrecorded move, a node removed the last copy of acknowledged writes](storage/set-aside-deleted-after-move.md) | Fixed |
+| A | [Below cluster version 4, a restart forgot a dropped frame](storage/dropped-frame-forgotten.md) | Fixed |
+| A | [One transient read error in the replay dropped the rest of the log](storage/replay-read-error.md) | Fixed |
+| A | [One wrong bit at the opening of the log made the node overwrite its last frame](storage/log-open-drops-frame.md) | Fixed |
+| A | [Without `O_DIRECT`, a restart built on a cached frame whose sync had failed](storage/cached-frame-after-failed-sync.md) | Fixed |
+| B | [A damaged cluster record kept an intact node from starting](storage/damaged-cluster-record.md) | Fixed |
+| B | [A set-aside log kept the disk full, and the rebuild that would free it waited for space](storage/set-aside-log-blocks-rebuild.md) | Partly fixed at 0.3.0 |
+| C | [A verification waited for one paced snapshot per range](storage/digests-behind-snapshots.md) | Fixed |
+| C | [An intact log of an earlier release counted as torn](storage/intact-old-log-counts-as-torn.md) | Open at 0.3.0 |
+| D | [A slow worker could not finish the verification of many ranges](storage/digest-job-per-range.md) | Fixed |
+
+## tests
+
+| Class | Bug | State |
+|---|---|---|
+| D | [A test took a forwarded read for a lease read](tests/lease-test-takes-forward-for-lease.md) | Fixed |
+| D | [The audit missed a commit below a majority](tests/audit-misses-a-small-quorum.md) | Fixed |
+| D | [The large-switch tests fail on a busy machine](tests/large-switch-tests-intermittent.md) | Fixed |
+| D | [The simulator's operator declared an intact disk restored](tests/simulator-recounts-repaired-damage.md) | Fixed |
