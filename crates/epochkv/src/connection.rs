@@ -24,14 +24,15 @@ pub struct ConnectionOptions {
     /// The cluster.json to read the nodes from [default: ./.epochkv/cluster.json]
     #[arg(long, global = true, env = "EPOCHKV_CLUSTER", value_name = "FILE")]
     pub cluster: Option<PathBuf>,
-    /// The gRPC addresses of some nodes, separated by commas; overrides --cluster
+    /// The gRPC addresses of some nodes, separated by commas; overrides --cluster, unless it comes from the variable and
+    /// --cluster from the command line
     #[arg(long, global = true, env = "EPOCHKV_ENDPOINTS", value_delimiter = ',')]
     #[arg(value_name = "HOST:PORT", value_parser = parse_endpoint)]
     pub endpoints: Vec<String>,
     /// Use only the nodes of this cluster [default: that of a majority of the endpoints]
     #[arg(long, global = true, env = "EPOCHKV_CLUSTER_ID", value_name = "ID")]
     pub cluster_id: Option<u64>,
-    /// Send requests to this region's nodes
+    /// Send requests to this region's nodes; `cluster` and `fault` do not check the name [default: that of the first endpoint]
     #[arg(long, global = true, env = "EPOCHKV_REGION", value_name = "NAME")]
     pub region: Option<String>,
     /// Connect with TLS, and trust the certificate authority in this PEM file

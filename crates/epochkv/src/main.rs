@@ -10,6 +10,8 @@ mod output;
 mod output_file;
 mod path_arguments;
 mod progress;
+#[cfg(test)]
+mod reference_pages;
 mod signals;
 
 use std::process::ExitCode;

@@ -39,22 +39,26 @@ pub enum ReadMode {
 pub struct Settings {
     /// How a replica confirms a read.
     pub reads: ReadMode,
-    /// The operator's bound on the error of the wall clock, in place of the time service's.
+    /// With `reads = "bounded-clock"`: a fixed bound on the error of the wall clock, from 1 to 10,000, in place of the
+    /// time service's.
     pub max_clock_error_us: Option<u64>,
     /// The time after which a request is answered as refused or unknown.
     pub request_timeout_ms: u64,
     /// The time between frames to an idle peer.
     pub heartbeat_interval_ms: u64,
-    /// The time without a round trip after which a peer counts as unreachable.
+    /// The time without a round trip after which a peer counts as unreachable, at least two heartbeat intervals. Under
+    /// load, other nodes' reports shorten it to a half or to 3/16, and packet loss or overload lengthens it. A higher
+    /// value also lets a node stall for longer before it counts as slow.
     pub failure_timeout_ms: u64,
     /// The time after which an unreachable node's replicas are rebuilt on other nodes.
     pub replacement_timeout_ms: u64,
-    /// The time between advances of a written range's expiry horizon.
+    /// The time between two removals of a written range's expired request IDs.
     pub horizon_interval_ms: u64,
     /// How long the wall clocks must run steadily after a jump or a start before the deletion of request IDs follows them.
     pub clock_settling_ms: u64,
-    /// The operator's statement that the wall clocks are right, and that fast clocks under cluster version 1 showed no Unix
-    /// second before this one. A horizon that they left over an hour ahead is then repaired.
+    /// Only for a cluster that ran with fast clocks under cluster version 1: the earliest Unix second that they showed.
+    /// It states that the wall clocks are now right. A range whose request IDs they expired over an hour early is then
+    /// repaired.
     pub fast_clocks_from_s: Option<u32>,
     /// The time between background comparisons of a range's replicas.
     pub verification_interval_ms: u64,
@@ -62,13 +66,15 @@ pub struct Settings {
     pub compaction_interval_ms: u64,
     /// The size of a range's tombstones above which they are removed, in percent of its data and of at least 8 MiB.
     pub max_tombstone_percent: u64,
-    /// The largest count of requests in flight at this node.
+    /// The largest count of requests in flight at this node. Further ones are refused as overloaded, and those that
+    /// peers forward from twice this count.
     pub max_pending_requests: usize,
-    /// The largest total size of the requests in flight at this node.
+    /// The largest total size of the requests in flight at this node. A `max_data_bytes` below 2 GiB lowers it.
     pub max_pending_bytes: usize,
     /// The largest count of unexecuted commands in one range.
     pub max_range_backlog: usize,
-    /// The total size of unacknowledged frames to one peer above which they are dropped, unless they are draining.
+    /// The total size of unacknowledged frames to one peer above which they are dropped, unless they shrink or are all
+    /// acknowledged within 1.5 s.
     pub max_link_buffer_bytes: usize,
     /// Whether frames to peers are compressed. With records in JSON that saves about a quarter of the bytes between regions.
     /// It is off because the size of an encrypted frame then depends on what the values of different clients have in
@@ -76,18 +82,24 @@ pub struct Settings {
     /// may read all keys. See `journal/bytes-between-regions.md`.
     pub compress_peer_traffic: bool,
     /// The size of the changes that wait for the watchers of this node, above which the slowest of those fall behind.
+    /// The same limit applies to changes in transit to other nodes. It is at least 4 MiB. A `max_data_bytes` below 4
+    /// GiB lowers it to a 32nd of that, or to 16 MiB.
     pub max_watch_buffer_bytes: usize,
-    /// The size of the stored data above which writes that could grow it are refused.
+    /// The size of the keys, values, tombstones and request records above which the node is full. The memory limit of a
+    /// control group (version 1 or 2) and its `memory.high` count as the machine's memory. Default: half of the memory.
     pub max_data_bytes: u64,
-    /// The size above which a range is split.
+    /// The size above which a range is split. Tombstones and request records count.
     pub max_range_bytes: u64,
     /// The size of the write-ahead log above which snapshots are written to truncate it.
     pub max_log_bytes: u64,
-    /// The highest rate at which this node sends state to replicas that catch up.
+    /// The highest rate at which this node sends state to replicas that catch up. It starts at 32 MiB/s, and adds 10%
+    /// per 100 ms while both nodes' processing delays are below 30 ms and the round trip has grown by less than 10% or
+    /// 10 ms. It goes below 32 MiB/s while either node lacks CPU time.
     pub transfer_bytes_per_s: u64,
-    /// The least count of nodes in a row of a region's grid. A cluster of up to three rows is a full mesh.
+    /// The least count of nodes in a row of a region's grid, which limits the links of a large cluster. A cluster of up
+    /// to three times as many nodes is a full mesh.
     pub overlay_width: usize,
-    /// The choice of protocols.
+    /// The policy chooses each range's protocol, and splits ranges by load.
     pub policy: PolicySettings,
 }
 

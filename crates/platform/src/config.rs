@@ -42,60 +42,72 @@ pub enum ConfigError {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ServerConfig {
-    /// Nodes with another name are rejected.
+    /// The same on all nodes. A peer with another name is rejected, and so is a client that expects another.
     pub cluster_name: String,
-    /// The ID that `cluster init` has printed. With it the node joins no other cluster, and refuses an initialization.
+    /// The ID that `cluster init` has printed. With it, the node joins no other cluster, exits on another cluster's
+    /// data directory, and refuses `cluster init`, also with `--force`.
     pub cluster_id: Option<u64>,
-    /// The node's identity, unique in the cluster and never used again.
+    /// At least 1, and unique in the cluster. The ID of a removed or lost node cannot be used again.
     pub id: NodeId,
-    /// A range's replicas are spread over regions.
+    /// A range's replicas are spread over regions. The node exits if the cluster has recorded another region for its
+    /// ID.
     pub region: String,
-    /// The physical machine. Only nodes with different labels, on different kernels, confirm each other's lease reads
-    /// and local reads.
+    /// The physical machine. Only nodes with different values, on different kernels, confirm each other's lease reads
+    /// and local reads. Virtual machines and containers that can freeze together must have the same value; if you
+    /// cannot tell which those are, use the availability zone. A value that starts with `simulated:` counts as a kernel
+    /// of its own, for tests.
     pub host: Option<String>,
-    /// Holds the write-ahead log and the snapshots.
+    /// Holds the write-ahead log and the snapshots. One process locks it.
     pub data_directory: PathBuf,
-    /// Holds the marker that detects a rolled-back data directory. The default is in `/dev/shm`.
+    /// Holds the marker, which detects that `data_directory` was replaced by an older copy. It must survive a restart
+    /// of the process, and must never be restored from a copy. Default: `/dev/shm/epochkv-UID`.
     pub marker_directory: Option<PathBuf>,
     /// Whether a clean stop makes the marker count after a reboot, so that the node rejoins a bare majority without an
     /// operator. It is off because a restored `marker_directory` would then lose acknowledged writes. Turn it on if that
     /// directory is on a persistent volume that is never copied or restored. See `journal/clean-stops.md`.
     #[serde(default)]
     pub durable_marker: bool,
-    /// The nodes to ask for the node list while this node has none.
+    /// Entries of the form `{ id = 2, address = "HOST:7003" }`: the peers to ask for the node list. An empty node joins
+    /// only the cluster that its machine has recorded, or else that of a seed, so give every node a seed other than
+    /// itself.
     #[serde(default)]
     pub seeds: Vec<Seed>,
     /// A file of `ROLE TOKEN` lines. Without it every client has the admin role.
     pub token_file: Option<PathBuf>,
-    /// Whether the Redis protocol accepts a counter update outside `ONCE`.
+    /// Whether the Redis protocol accepts a counter update outside `ONCE`. It is off because a client's resend can then
+    /// apply the update twice.
     #[serde(default)]
     pub allow_counters_without_id: bool,
-    /// Whether every interface refuses a write without a request ID. With it, a library's resend cannot apply a write twice.
-    /// It is off because a plain `SET` from any Redis tool would fail. Turn it on once every client sends IDs; the Rust and
-    /// Python clients and the command line always do. See `journal/redis-resends.md`.
+    /// Whether every interface refuses a write without a request ID, so that no resend can apply a write twice. It
+    /// overrides `allow_counters_without_id`. It is off because a plain `SET` from any Redis tool would fail. Turn it
+    /// on once every client sends IDs; the Rust and Python clients and the command line always do. See
+    /// `journal/redis-resends.md`.
     #[serde(default)]
     pub require_request_ids: bool,
-    /// The addresses to bind.
+    /// The `IP:PORT` addresses to bind. An address outside loopback needs `[tls]` and `token_file`.
     #[serde(default)]
     pub listen: ListenAddresses,
-    /// The addresses under which others reach this node.
+    /// The `HOST:PORT` addresses under which others reach this node. They are required for a listener on `0.0.0.0`. A
+    /// name is resolved at each connection attempt; if the lookup fails or exceeds 250 ms, its last address is used.
     #[serde(default)]
     pub advertise: AdvertisedAddresses,
-    /// Turns on TLS for clients and mutual TLS for peers.
+    /// This table turns on TLS for clients, and mutual TLS for peers.
     pub tls: Option<TlsFiles>,
-    /// The log on standard error.
+    /// The log goes to standard error. While that is blocked, the node keeps 1 MiB of lines, and later logs how many it
+    /// has dropped.
     #[serde(default)]
     pub log: LogSettings,
-    /// The limits on clients.
+    /// The limits on client connections.
     #[serde(default)]
     pub limits: Limits,
     /// The settings of threads, sockets and the disk.
     #[serde(default)]
     pub runtime: RuntimeSettings,
-    /// The settings of replication and of the policy.
+    /// The settings of replication. Use the same values on all nodes, except for the limits on memory and disk.
     #[serde(default)]
     pub settings: Settings,
-    /// Enables fault injection, with these rules at the start.
+    /// This table enables the fault injection RPC, and holds its initial rules. Omit it in production. Delays are exact
+    /// only between processes on one machine.
     pub fault_injection: Option<FaultRules>,
 }
 
@@ -113,13 +125,13 @@ pub struct Seed {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ListenAddresses {
-    /// gRPC clients.
+    /// For gRPC clients and the command line.
     pub grpc: SocketAddr,
-    /// Redis clients.
+    /// For Redis clients.
     pub resp: SocketAddr,
-    /// Health checks, metrics and the dashboard.
+    /// For health checks, metrics and the dashboard.
     pub http: SocketAddr,
-    /// Other nodes.
+    /// For other nodes, over TCP and UDP.
     pub peer: SocketAddr,
 }
 
@@ -158,9 +170,9 @@ impl Default for ListenAddresses {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AdvertisedAddresses {
-    /// For gRPC clients.
+    /// For gRPC clients. Default: `listen.grpc`.
     pub grpc: Option<String>,
-    /// For other nodes.
+    /// For other nodes. Default: `listen.peer`.
     pub peer: Option<String>,
 }
 
@@ -204,23 +216,28 @@ pub enum LogFormat {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
-    /// The longest time between a busy node's cycles, each of which syncs its log and sends one frame per peer.
+    /// The longest time between a busy node's cycles, each of which syncs its log and sends one frame per peer. A write
+    /// waits about 1.5 intervals in all, and a lower value costs CPU time. A lightly loaded node does not wait. A node
+    /// uses at most a sixteenth of the round trip to its farthest replica, down to 1,000.
     pub flush_interval_us: u64,
-    /// The kernel buffer of each peer socket. 0 leaves it to the kernel's autotuning.
+    /// The kernel buffer of each peer socket: at least the bandwidth times the round-trip time. 0 leaves it to the
+    /// kernel's autotuning.
     pub socket_buffer_bytes: usize,
     /// The TCP congestion control of peer connections.
     pub congestion_control: String,
-    /// Whether busy links between regions use UDP with forward error correction where the network allows it.
+    /// Whether busy links between regions use UDP with forward error correction where the network allows it. With
+    /// `false` the node opens no UDP socket.
     pub use_datagrams: bool,
     /// Whether a path without recent loss gets a quarter of the repair datagrams. That saves 15 to 23% of the bytes
     /// between regions. It is off because the first losses then delay writes by up to a round trip. Turn it on if the links
     /// between the regions rarely lose packets. See `journal/bytes-between-regions.md`.
     pub sparse_repair: bool,
-    /// The size of a peer connection's unsent frames from which further frames are dropped.
+    /// The size of a peer connection's unsent frames from which further frames are dropped, and later retransmitted.
     pub max_send_buffer_bytes: usize,
-    /// The free disk space below which writes that could grow the data are refused.
+    /// With less free disk space the node is full: its ranges continue without it, or refuse to grow if their majority
+    /// needs it.
     pub min_free_disk_bytes: u64,
-    /// The longest time between SIGTERM and the exit.
+    /// The longest time between SIGTERM and the exit, including the wait for Redis clients.
     pub shutdown_timeout_ms: u64,
     /// ClockBound's shared memory, for `reads = "bounded-clock"`.
     pub clockbound_file: PathBuf,

@@ -6,11 +6,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// The largest count of open connections on each interface.
+    /// The largest count of open connections on each client interface. A low open-file limit lowers it.
     pub max_connections: usize,
     /// The time after which a connection that has sent no complete message is closed.
     pub first_message_timeout_ms: u64,
-    /// The largest count of requests on one connection whose response has not been sent.
+    /// The largest count of requests on one connection whose response has not been sent. For Redis it counts the
+    /// unanswered commands, and all waiting replies while a quarter of the client buffers is in use.
     pub max_requests_per_connection: usize,
     /// The largest count of requests in one gRPC batch.
     pub max_batch_requests: usize,

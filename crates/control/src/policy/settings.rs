@@ -20,7 +20,7 @@ pub struct PolicySettings {
     /// A switch costs as much as one extra majority round trip on every request for this time. A higher value makes
     /// improvements slower.
     pub switch_cost_ms: u32,
-    /// The predicted gain, as a share of the current cost, below which a range does not switch.
+    /// The predicted gain, as a share of the current cost, below which a range does not switch. A gain below 1 ms never counts.
     pub min_gain_percent: f32,
     /// The surcharge on the cost of timestamp order, for stalling on the failure of any proposer.
     pub timestamp_surcharge_percent: f32,

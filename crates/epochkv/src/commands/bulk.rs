@@ -21,10 +21,19 @@ pub enum BulkCommand {
     /// Write keys and values as CSV or JSON Lines, in key order
     Export(ExportArguments),
     /// Copy every key and request record of a live cluster, or only the changes, to a directory or S3
+    ///
+    /// It calls the replicas at their advertised gRPC addresses, those of --region first, and fails after --timeout
+    /// without progress.
     Backup(super::backup::BackupArguments),
     /// Load a backup into a new, empty cluster of any size
+    ///
+    /// The exit status is 2 for a missing or damaged file, and 3 if the target or the backup is refused; nothing is
+    /// written then. It is 4 if a client's write has taken the place of a record of the backup.
     Restore(super::restore::RestoreArguments),
     /// Write a backup from the data directories of stopped nodes, also damaged ones; needs no cluster
+    ///
+    /// The exit status is 1 if the backup was written but may lack acknowledged writes. It is 3 for directories of
+    /// different clusters, of a running node or without any range, and if the backup cannot be written.
     Salvage(super::salvage::SalvageArguments),
 }
 

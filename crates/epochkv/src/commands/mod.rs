@@ -32,6 +32,11 @@ pub enum Command {
     /// Run a cluster of processes on this machine, with the delays of five regions
     Dev(dev::Arguments),
     /// Run one node of a cluster
+    ///
+    /// SIGTERM or SIGINT makes the node hand its ranges over, finish its requests and exit with status 0. A second
+    /// signal, or one during the start, ends it at once. SIGHUP makes it read its certificates and tokens again; other
+    /// settings need a restart. It exits with status 1 after a failed write or sync of its log, and with 2 if the
+    /// configuration is invalid.
     Node(node::Arguments),
     /// Create a certificate authority, node certificates and tokens
     Certs(certs::Arguments),

@@ -27,13 +27,19 @@ const CLUSTER_TIME_TIMEOUT: Duration = Duration::from_secs(2);
 pub enum RequestIdCommand {
     /// Print a new request ID, which the cluster remembers for its lifetime and then deletes
     ///
-    /// An ID executes at most once, and never after it was answered as expired or cancelled. Only `resolve` stops a write in flight; the end of the lifetime does not.
+    /// The ID has the cluster's time, or the local clock's if there is no cluster. It executes at most once, and never
+    /// after it was answered as expired or cancelled. Only `resolve` stops a write in flight; the end of the lifetime
+    /// does not.
     Create {
         /// How long a retry gets the original result
         #[arg(long, default_value = "1day", value_name = "DURATION", value_parser = parse_lifetime_s)]
         lifetime: u32,
     },
     /// Remove request IDs that are permanent or live for over an hour; a write that is retried with a removed ID is answered as expired
+    ///
+    /// The cutoff is fixed at the start, from the earlier of this machine's clock and the cluster's. IDs that expire
+    /// within the next hour stay. Each range examines 200,000 IDs per switch, at most once per second. After an
+    /// interruption or status 4, some IDs may be removed; run the command again.
     Remove(RemoveArguments),
     /// Accept new permanent request IDs on keys whose request records may be lost; a retry of a write whose record is lost then applies again
     Reopen(ReopenArguments),

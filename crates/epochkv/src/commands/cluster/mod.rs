@@ -25,6 +25,8 @@ const MAX_LISTED_COUNT: usize = 20;
 #[derive(Debug, clap::Subcommand)]
 pub enum ClusterCommand {
     /// Print the nodes and the ranges' health; the exit status is 1 unless the cluster is healthy
+    ///
+    /// It prints each problem with the nodes that cause it, and what to do. Warnings leave the exit status 0.
     Status(status::StatusArguments),
     /// Print the latest epochs of all ranges, oldest first
     Events {
@@ -33,6 +35,8 @@ pub enum ClusterCommand {
         limit: u32,
     },
     /// Hash every replica at one point of its range's history, and compare the hashes
+    ///
+    /// The exit status is 0 only if all hashes are present and equal.
     Verify {
         /// Report a replica as missing after this time without progress
         #[arg(long, default_value = "20s", value_name = "DURATION")]
@@ -40,18 +44,40 @@ pub enum ClusterCommand {
         stall_timeout: Duration,
     },
     /// Make a new cluster of the running, empty nodes that --endpoints names
+    ///
+    /// The exit status is 3 if a node is unreachable, is in a cluster or has the files of one, has a seed that is no
+    /// endpoint, or has a configured `cluster_id`. It is 4 if only some nodes may have stored the new cluster.
     Init(membership::InitArguments),
     /// Add running, empty nodes, and wait until they have their share of the replicas
+    ///
+    /// It also makes draining nodes active again. Like `drain` and `remove`, it waits up to --timeout for a node at a
+    /// given address to start, and refuses a process whose ID belongs to another address. After the first change, any
+    /// failure has status 4 and names the changes; run the command again.
     Add(membership::ChangeArguments),
     /// Move all replicas off nodes; `cluster add` undoes this
+    ///
+    /// It refuses if fewer active nodes than the replica count would remain.
     Drain(membership::ChangeArguments),
     /// Drain nodes, and retire their IDs
+    ///
+    /// It refuses if fewer active nodes than the replica count would remain.
     Remove(membership::ChangeArguments),
     /// Check that every range keeps a voting majority without these nodes
+    ///
+    /// The members of that majority must all reach each other. Nodes that are shutting down count as stopped, and the
+    /// target of a running move counts as a member. The command reserves nothing, so two operators must not act on its
+    /// answer at the same time.
     CanStop(status::CanStopArguments),
     /// Permanently fence the ID of a node whose disk is gone, and rebuild its replicas
+    ///
+    /// Without --force it refuses a node that votes or holds a trusted or unverified replica. It also refuses a silent
+    /// node if, after --timeout, a peer still reaches it or none of its peers answers.
     DeclareLost(membership::DeclareLostArguments),
     /// End a stall after reboots, by stating whether a data directory was restored from an older copy
+    ///
+    /// Without an option it changes nothing, lists the nodes in question, and exits with status 3 if there are any. A
+    /// statement about them needs the ID of that listing. While no node is listed, --restored is refused. The status is
+    /// 1 if a listed node stays unconfirmed, and 4 if a call fails after a possible effect.
     ConfirmDisks(confirm_disks::ConfirmDisksArguments),
 }
 

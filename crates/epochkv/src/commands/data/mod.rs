@@ -20,18 +20,27 @@ use crate::exit_status::ExitStatus;
 #[derive(Debug, clap::Subcommand)]
 pub enum DataCommand {
     /// Print a key's value, or the values of several keys at one instant
+    ///
+    /// The exit status is 1 if any key is absent. With several keys the JSON is that of `txn`. With one key that
+    /// expires, it also has `ttl_ms`, `expires_at` and `is_hold`.
     Get(read::GetArguments),
     /// Store a value
     Put(write::PutArguments),
     /// Remove a value
     Del(write::DeleteArguments),
     /// Print keys with their values, in byte order
+    ///
+    /// A scan is not a snapshot. One that fails midway leaves its JSON array unclosed, so that the output cannot pass
+    /// for complete.
     Scan(read::ScanArguments),
     /// Print the present keys of a prefix, or one key, and then each change
     Watch(watch::WatchArguments),
     /// Add to a counter, and print its new value
     Add(write::AddArguments),
     /// Subtract from a counter unless it would fall below 0, and print what remains; with several counters, all or none
+    ///
+    /// The JSON `status` is `not_found` for a missing key, and `out_of_bounds` for a sold-out one. With several
+    /// counters the JSON is that of `txn`.
     Reserve(write::ReserveArguments),
     /// Execute operations on several keys, all or none
     Txn(transaction::TransactionArguments),
@@ -39,12 +48,17 @@ pub enum DataCommand {
     #[command(subcommand)]
     Hold(hold::HoldCommand),
     /// Print the time until a key expires
+    ///
+    /// A key without a deadline prints `never`. The JSON has `ttl_ms` and `expires_at`.
     Ttl(KeyArguments),
     /// Make a key expire
     Expire(write::ExpireArguments),
     /// Remove a key's deadline
     Persist(write::WriteArguments),
     /// Print the stored result of a request ID, or else cancel the ID
+    ///
+    /// A stored result has the exit status of its write, and a cancellation has status 1. For a transaction, KEY is any
+    /// of its keys; the JSON `status` is then `applied` or `aborted`, and `results` has the operations on that key.
     Resolve(write::ResolveArguments),
 }
 

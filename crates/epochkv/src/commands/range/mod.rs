@@ -23,12 +23,17 @@ pub enum RangeCommand {
     /// List the ranges with their protocols and members
     List(IntervalArguments),
     /// Print the epochs of the range that holds a key, oldest first
+    ///
+    /// The list includes the range's ancestors, and the reason for each switch.
     History(KeyArguments),
     /// Make each key the start of a range
     Split(SplitArguments),
     /// Print the busiest and the slowest ranges, and the hot keys
     Top(top::TopArguments),
     /// Override the policy's choice of protocol, and wait until the ranges have switched
+    ///
+    /// Split at the bounds of the prefix first, so that the pin covers no other keys. A pin survives splits. Without
+    /// --strict, the policy still leaves a protocol whose backlog grows.
     Pin(pin::PinArguments),
     /// Return ranges to the policy
     Unpin(pin::SelectionArguments),
