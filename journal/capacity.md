@@ -48,3 +48,23 @@ Each was switched off alone, or with unrelated ones, in `regressions/capacity.rs
 
 `overwrite-memory.py` gives 2,081 MiB for 1,462 MiB of data, or 1.42 times, with the pages of [one size](page-size.md). So the factor 1.75 of the bound stays.
 The rule for resident memory ran in the simulator and in unit tests, and not under a real control group's limit.
+
+## Details cut from the operator's manual
+
+This is the text from before the rewrite for release 0.4.0, without its links.
+
+### disk-full
+
+The node's disk has less free space than `runtime.min_free_disk_bytes`, by default 1 GiB. Its ranges continue without it, and its replicas
+move to nodes with room. A range whose majority needs a full node refuses writes that add data. Reads work, and so do deletes unless the node also has a data-limit. No replica moves to the node, and it rebuilds a missing one only if that range lacks a majority,
+and twice the replica's size is free beyond 32 MiB. Otherwise it counts `copy_awaits_disk_space`, and that range stays unavailable.
+A node with set-aside files, which only the rebuild frees, also rebuilds for a range with a majority, if a further 2 × `max_range_bytes` are free.
+A stale replica likewise waits until twice the data that it lacks, plus the replica's size, is free beyond 32 MiB. It does not wait if that data, with a header of about 200 bytes, is within its share:
+an eighth of the free space divided by the node's replica count, and at most 64 KiB. Fetched data that has no snapshot file yet counts as used space once more, and so does the log
+at a start or when the disk becomes full, until the next checkpoint. A waiting node keeps measuring what it lacks, at about 4 MB/s, so deleting a range's keys ends the wait.
+
+1. On the node's machine, run `df -h /var/lib/epochkv`.
+2. Delete other files from that file system, or enlarge it. **Delete nothing inside the data directory.**
+
+The node votes again without a restart once the free space is 10% above the minimum. The node shrinks its log meanwhile, to about 100 MiB.
+If its own data fills the disk, delete keys or add nodes.

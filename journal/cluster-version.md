@@ -51,3 +51,55 @@ from the stored bytes too. A field that ends in many zeros would then have neede
 - An undecodable command is a panic of the core thread, not an error value. Execution is nested inside polls, closings and replay, and a
   returned error would let the rest of the batch execute and answer first.
 - The record of lost replicas is written at version 1 too. It follows only damage, at which the old release erases the directory.
+
+## Details cut from the operator's manual
+
+This is the text from before the rewrite for release 0.4.0, without its links.
+
+### Upgrade
+
+The *cluster version* says which formats the nodes use, and `cluster status` prints it. This release runs at versions 4 and 5.
+A new cluster starts at the highest version that all of its nodes support.
+
+| Printed version | Release | Upgrade |
+|---|---|---|
+| 4 | 0.3.0 | One node at a time |
+| 3 | 0.2.0 | With a stop, or through 0.3.0 |
+| 2, or nothing for 1 | 0.1.0 | The same |
+
+#### From version 4
+
+1. Read the changelog, and run `epochkv node --check` of the new release on each node's configuration.
+2. Take a backup.
+3. Replace the executable by a rolling restart. `cluster status` lists the nodes that still need the upgrade.
+4. Check that it prints `Cluster version: 5.` The version rises by itself, within seconds of the last node's start.
+
+The version rises only while every node answers, except removed and lost ones. If it does not rise, start the node that is down,
+remove it or declare it lost. Until the rise, a request that needs version 5 is refused with that reason.
+The node first confirms its version with a linearizable read of the request's first key. If that read fails or reveals the rise, the refusal is *unavailable*, which the libraries retry.
+
+| Going back to release 0.3.0 | What happens |
+|---|---|
+| Before the rise | It works, by another rolling restart. To keep this option while you observe the new release, leave one node on the old one. |
+| After the rise, with the node's data | The old release exits with `it has format_version 5, above the supported version 4`, and the data stays intact. Start the new release again. |
+| After the rise, with an empty directory | The node never joins or votes, and `cluster add` refuses it. If the version rises during that command, it exits with 4 and the node stays listed. Start the new release instead. |
+
+The version never falls. After the rise, the only way back is to restore the backup of step 2 into a new cluster.
+
+#### From version 1, 2 or 3
+
+A node of this release migrates such a data directory to version 4 at its start, and refuses the nodes that are below version 4. Only a backup leads back.
+
+1. Take a backup with the old executable while `cluster status` is healthy.
+2. Stop all nodes, replace the executable everywhere, and start them again. Do not reboot the machines in between.
+3. Check that `cluster status` prints `Cluster version: 5.`, and run `epochkv cluster verify`.
+4. Upgrade every command line and Rust client, and take a new backup.
+
+If you have replaced only some nodes, no data is lost: upgrade the others too. After a reboot, nothing shows that an old log has its last frame.
+Its ranges then need all of their members, and a range with one replica needs `cluster confirm-disks --accept-dropped-frames`.
+After an upgrade from version 2, ranges that may have removed request IDs are fenced.
+
+To avoid the stop, first make a rolling upgrade to release 0.3.0, and wait for `Cluster version: 4.` From version 1, make one to commit `9e211bb` before that.
+
+A node that exits with `cannot decode a committed command` has met a command of a later release, and has stopped before its replica
+could differ from the others. Start it with the newest release that the cluster has run.

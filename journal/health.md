@@ -38,3 +38,43 @@ a problem other than `partition` (one run, debug build).
 - An idle node does not sync, so it does not notice a slow disk. A probe would keep every idle disk busy.
 - Clocks that are all wrong by the same amount are not detected.
 - The thresholds (100 ms per sync, 0.5% loss, 600 ms per round trip, 5 s of clock error) are judgements, not measured optima.
+
+## Details cut from the operator's manual
+
+This is the text from before the rewrite for release 0.4.0, without its links.
+
+### slow-disk
+
+The node's disk syncs took 100 ms or more on average in the last 10 seconds, or one has taken 3 seconds. Syncs well above 250 ms
+make it a slow-node too, and the warning then lasts while its latest sync took 1 second or more. Otherwise it ends with the writes, even if the disk is still slow,
+because an idle node does not sync.
+
+A status waits for the running batch of the log, which is two syncs, and for at most 1 second for its own. A node whose process answers, but gives no status within 3 seconds, is also `slow-disk`, and its replicas count as missing. From about 4 seconds of one sync,
+a node refuses the calls for its status and its directory as `UNAVAILABLE`.
+
+If a majority's syncs take over about 500 ms, a switch can take 20 s, and writes time out meanwhile. That is a known issue.
+
+1. On the node's machine, run `iostat -x 1` and `dmesg`. Look for another busy process, a volume's exhausted quota of operations, or disk errors.
+2. To replace the disk, run `epochkv cluster can-stop 3` and stop the node. Mount an empty disk, and start the node. It copies its data back.
+
+If the cluster has more nodes than replicas, `epochkv cluster drain 3` moves the node's replicas away meanwhile.
+
+### Dashboard
+
+!The dashboard under load
+
+The page is built into the binary and loads nothing from elsewhere.
+
+| Part | Shows |
+|---|---|
+| Health | The cluster's health, and each problem with what to do. The header has the rate of failed requests. |
+| Regions | The request rate and latency of the last 2 to 4 seconds, measured at the region's nodes. The *floor* is the measured round trip to a majority of replicas, which no write can beat. The chart has p50, p99 and the dashed floor since the page was loaded, on one scale for all regions; past spikes are clipped. |
+| Nodes | One tag per node, with its worst problem. It links to that node's own page, at the host of its gRPC address. |
+| Ranges | One cell per range, in key order, coloured by protocol and labelled with the leader's region. A degraded range is hatched, and a stalled one is red. Select a cell with the pointer or the arrow keys, or look up a key, for the range's keys, nodes and load. Above 1,000 ranges, a cell is the least healthy, or else the busiest, of several adjacent ranges. |
+| Hot keys | The most written keys, from sampling. Invisible characters and invalid UTF-8 are escaped. |
+| Switches | The latest 500 epochs of all ranges, by the protocol that they opened, with their causes and reasons. |
+
+The serving node collects the data only while a page is open, about once a second, and shares it between viewers. It calls
+the other nodes' gRPC addresses with a viewer's token, at most 64 nodes per refresh; a larger cluster is polled in rotation.
+When the configuration log has no majority, the page says so, and shows the ranges that the reachable nodes know. A list is not
+refreshed while text in it is selected. The browser keeps the token until its tab is closed.

@@ -47,3 +47,55 @@ The simulator's chain passed 200 seeds each of `default`, `holds` and the four t
 The process tests were not run against broken code. The test of purges first made its tombstones with reads of absent keys, and once timed out before any purge; it now writes them directly.
 
 The restore's speed is unchanged: the command with many records was not built.
+
+## Details cut from the operator's manual
+
+This is the text from before the rewrite for release 0.4.0, without its links.
+
+### Backup
+
+    epochkv backup backups/monday
+
+A backup runs on a live cluster, and is a snapshot: it holds every write that was acknowledged before it started, and each
+transaction on all of its keys or on none. No request waits for it, but it takes CPU time on the nodes, which raises the latency of a busy cluster. It needs only a majority of each range. The endpoint may be cut
+off from the other nodes or die, ranges may split and move meanwhile, and the configuration log may be down. The command calls the
+replicas at their advertised gRPC addresses, those of `--region` first, and fails after `--timeout` without progress.
+
+Of two writes during the backup that share no key, it can hold the later one alone, even if one client sent it after the other's answer. That happens if they are in different ranges or the earlier one waits for a transaction.
+While transactions run, the command copies the changes since its first pass, and rewrites the files, which needs up to twice the backup's size in its directory. A node sends
+at most 512 MiB of ranges at a time, or a quarter of `max_data_bytes` if that is less, because a copy keeps the memory that later writes replace.
+
+In both leaderless protocols, a replica can execute writes to different keys in another order than they were acknowledged. In timestamp
+order, the replica that takes the copy pauses its execution until the overtaken writes have followed. If a range in dependency order is
+written during its read, the copy is therefore taken at a switch, which the backup causes and `range history` shows.
+The read and the switch take about four round trips, which must fit into `request_timeout_ms`.
+
+A backup also holds the request IDs that each range has given up or whose records were removed. Nodes refuse the executable of an earlier
+release if its backup would lack any that matter, or could split a transaction, so use that of the nodes' release.
+
+The directory gets one file per range and then `manifest.json`, which has their XXH3-128 checksums. A directory
+without the manifest is an unfinished backup. While `backup` or `salvage` runs, the file `unfinished` makes a second command refuse the directory.
+`epochkv restore --dry-run DIR` checks all files. They have mode 0600 and
+are not encrypted.
+
+Backups covers increments, schedules and `s3://` URLs. Other URLs, and `-`, are refused with status 2. `salvage` needs local directories.
+
+### Increments
+
+An increment has the latest state of each record that has changed since its base. A full backup and the increments that follow it are a *chain*.
+Any backup of the chain can be restored, and can be the base of several increments. Increments need cluster version 5.
+
+An increment names its base by a relative path, so move, copy or upload a chain as a whole. It also repeats the changes of the last 10 to 20 s before its base.
+
+| Case | Result |
+|---|---|
+| A backup of the chain is missing or replaced, or a file is missing or truncated | `backup --base`, `restore` and `export` name it, and exit with status 2 before any write. |
+| A file's content is damaged | `restore` and `export` name it in the same way. `backup --base` reads no range file, so run `restore --dry-run` regularly. |
+| The base is of another cluster, such as the source of this restored one | Status 3. Take a full backup. |
+| The cluster has returned to older copies of its data directories | Status 3, if the base is from the discarded time |
+| The base is over 7 days old, a salvage, or from below cluster version 5 | Status 3 |
+| A range has purged tombstones or removed request IDs since the base | The increment has that range in full, and prints a note. Tombstones stay for at least 10 minutes, unless memory is short. |
+
+Each backup cancels one request ID on the key `\0backup`, its *receipt*, by which the next increment recognizes the cluster's history. The key itself is not written.
+
+`restore` and `export --from-backup` merge a chain in `TMPDIR`, which needs room for the chain and for one full backup.

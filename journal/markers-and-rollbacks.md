@@ -87,3 +87,88 @@ reverted machines, when these faults were added.
 `SEEDS=0..1500 .ci/suites/mutants NAME` catches `foreign-marker-counts` at seed 1, `stale-marker-proves-a-rollback` at seed 37 and
 `second-clock-on-the-same-kernel` at seed 332. None of those seeds catches `unknown-boot-is-ignored`, because a revert rarely follows a
 write on a bare majority. Its scripted schedule does: a closing drops an executed command.
+
+## Details cut from the operator's manual
+
+This is the text from before the rewrite for release 0.4.0, without its links.
+
+### The marker
+
+After each sync a node writes its log position to a small file outside the data directory. At the next start the
+marker shows whether the data directory was replaced by an older copy. Unlike a position file, it counts only until the machine
+reboots, so it belongs in memory, and must not be part of a disk snapshot or a backup. In a container, mount a
+`tmpfs` of the host there. Any number of nodes and clusters can share the directory, because each log has its own file. A copy of
+a cluster's data directories shares the files of the original, and makes its nodes count as rebooted. Give the copy another `cluster_name`, or the
+original counts as rolled back when both have the same peer addresses. If either runs release 0.2.0 or earlier, give the copy its own `marker_directory`.
+
+The copy lists a node's original addresses until that node of the copy runs and the copy's configuration log has a majority. Meanwhile the original
+refuses the copy's clients by `cluster_name`. If any node or client runs release 0.2.0 or earlier, make the original unreachable
+for the copy's clients, or give the copy other tokens. Otherwise their commands can execute on the original.
+
+A marker that is missing, stale or of another log costs no data. The node is then treated as after a reboot: a range's
+recovery needs three of its other replicas, or all five. If a node has started without its volume, or on an older copy,
+stop it, mount the right volume and start it again. If the machine has rebooted while it had the older copy, reboot it once more before that start, or
+the right volume can count as rolled back.
+
+The file `node-ID-cluster-HASH` in the same directory holds the ID of the node's cluster; `HASH` stands for `cluster_name` and `data_directory`.
+While it exists, the node with an empty data directory joins no other cluster, and `cluster init` needs `--force`. To add such a node to another
+cluster of the same name, stop it and delete the file, and its copies.
+
+### The state directory
+
+The *state directory* has the files that survive a reboot: a copy of the cluster's ID, the position files, and `node-ID-machine-HASH-MACHINE`, whose random `MACHINE` exposes a moved data directory. That directory is `$XDG_STATE_HOME/epochkv`, which the systemd unit sets to `/var/lib/epochkv-state/epochkv`. Without the variable it is
+`~/.local/state/epochkv`, and a node keeps a second copy in `/var/tmp/epochkv-UID`. It skips a home directory inside its data directory. Keep the state directory off the data volume, and out of its snapshots. A node with a
+`simulated:` host and its own `marker_directory`, as under `epochkv dev`, has one only if the variable is set. A container that loses both files of the ID looks new, so set `cluster_id`, and never run `cluster init` from a boot script.
+
+A *position file*, `node-ID-position-HASH-LOG`, holds a position that the log has reached; `HASH` stands for `cluster_name` and `marker_directory`. The node writes and syncs it
+after its first sync of the log, every second, and when it stops. If a start finds a shorter log, the directory counts as rolled back, also after a reboot:
+the node logs an error with the file's path, and is rebuilt from its peers. A file that is missing, stale or unwritable only detects less. A stalled state directory delays a start, and a stop by 2 seconds, or until its end if the kernel cannot interrupt the write.
+
+To return a whole cluster to older copies of its data directories, which discards the later writes, the copies must all have been taken while **all nodes were stopped**:
+
+1. Stop all nodes. End any import, and delete the checkpoints of interrupted imports that ran after the copies were taken.
+2. On each machine, delete `node-ID-position-*` from every state directory, and `node-ID-log-*` from the `marker_directory`.
+3. Restore the directories, and start the nodes.
+
+A node that starts without step 2 marks its restored directory as unusable, so keep the copies until the cluster serves, and repeat all steps.
+
+Copies from different moments, such as per-machine backups or snapshots of running nodes, are a rollback of every replica, which is outside the fault model. Start no node on them:
+ranges can stall with `no-majority`, also after they have served, and a node with a later copy can stop with `the closing drops ..., which has executed`.
+Turn them into a backup with `salvage`, and `restore` that into a new cluster.
+
+### unverified-disks
+
+After a reboot a node cannot prove that its disk is the latest one. A range without a majority of other members therefore needs all members with their data.
+
+| Cause of the stall | Its sealer counts |
+|---|---|
+| A member is down, as when a machine does not return from a power loss of all regions | |
+| A member is emptied, damaged, rolled back or declared lost | `closing_awaits_confirmation` |
+| In `leaderless`, two conflicting writes had two votes each | `closing_undecidable` |
+| The target of an unfinished move is down | `closing_awaits_move_target` |
+| The configuration log does not answer | `recorded_epochs_requested`, repeatedly |
+| The configuration log has recorded a later epoch, so several members were restored from older copies | `closing_of_recorded_epoch_refused` |
+
+Starting the missing members with their data ends the first stall. Otherwise
+`epochkv cluster status` lists the nodes in question, and so does `epochkv cluster confirm-disks`, which changes nothing without a statement. Find out whether the data directory of one of
+them, or of another running member, was restored from a backup or a disk snapshot. Then run one of the printed commands, which have your connection options:
+
+    epochkv cluster confirm-disks --listing 5f0c1e9a7b3d2468 --none-restored
+    epochkv cluster confirm-disks --listing 5f0c1e9a7b3d2468 --restored 3
+
+The ranges serve within seconds if three confirmed members remain, and a restored node is rebuilt from them. Calling a restored disk
+intact can lose acknowledged writes. Repeat both steps if a node restarts before the ranges serve.
+
+A node can also be unverified without a reboot, and the command then says that it "has run on other data than its directory holds". One cause is a restore.
+Another is harmless: the node was rebuilt from an empty directory and has restarted, and a peer that last reached it before the rebuild has returned.
+Such a rebuild is no restore, so it is no reason for `--restored`.
+
+| Case | The command |
+|---|---|
+| The listed nodes have changed, or one has restarted | Changes nothing, and prints the new listing. |
+| No range waits for a confirmation any more | Changes nothing. `--restored` is refused with status 3, and `--none-restored` has status 0. |
+| A `--restored` node does not answer | Changes nothing. Start the node, or empty its data directory and omit it. |
+| The running process of a `--restored` node has voted in a stalled range | Confirms no node. If the process was resumed from a memory image, restart it. If it started after the restore, omit the node. |
+| A node's log ended in a torn or damaged frame | Leaves that node unverified, which also stalls a range with one replica. Start another member if you can. `--accept-dropped-frames` confirms the node, which can lose acknowledged writes if its disk has damaged the frame. |
+| A node rebooted for its upgrade from below cluster version 4 | The same, because such a log cannot show that it is complete. Unless a disk fault or an interrupted copy has destroyed its end, `--accept-dropped-frames` loses nothing. |
+| A node's directory has run on another machine | Leaves that node unverified. Empty the original before you run the printed command, whose `--originals-emptied` states that. |

@@ -110,3 +110,36 @@ passes the test, but was not measured, so neither is included.
 - Near the capacity, the start of the window costs a second of low goodput, while the queue that had built up drains and new requests are refused. So the `peak`
   phase has less goodput than the `overload` phase. After the overload, single regions still fail requests for up to 3 s.
 - The Python client and Redis clients do not leave a saturated node. With few requests in flight they pass its queue.
+
+## Details cut from the operator's manual
+
+This is the text from before the rewrite for release 0.4.0, without its links.
+
+### Overload
+
+Requests above the cluster's capacity are refused as `OVERLOADED` (`UNAVAILABLE` or `UNKNOWN` in the Redis protocol), without effect. Watch
+`processing_delay_seconds` and `request_failures_total{reason="overloaded"}` in the metrics, and add nodes.
+
+The *processing delay* is the mean duration of a node's cycles, weighted by time and without the log sync. A single pause does not count.
+
+| Condition | What a node does |
+|---|---|
+| The processing delay exceeds 30 ms here, or 60 ms at two peers, or at one peer that orders or answers this node's requests | It limits its requests in flight so that the delay stays there, and the others wait in its queue. It retries stalled requests only with the room that is left, and if it holds over 256 requests, refuses those older than 2 s and half of `request_timeout_ms`. A write that was already proposed is then unknown. |
+| The queue has not been empty for 2 s, or holds a second of work after 0.5 s | It keeps 0.1 s of work in the queue, at least 1,024 requests, and refuses the rest. A node whose peers have capacity does so at once. A burst may fill the queue with 65,536 requests or a second of work. |
+| The same delay is at a node that proposes this node's transactions | It limits the transactions that need that node, and refuses the excess before it sends anything. |
+| A range's majority has been suspected for 1.5 s, and 2,048 requests wait for a route | It refuses further ones at once as `UNAVAILABLE`, so that the majority does not return to a backlog. |
+| One peer's delay is 15 ms and four times the median | It forwards requests to other replicas. |
+| The delay exceeds 10 ms at either end of a state transfer | It lowers the transfer's rate in proportion, to a sixteenth at most. |
+| The delay exceeds 30 ms here or at two peers, or two consecutive ticks are that late | It multiplies the timeouts of retries, recoveries and transfers by the delay over 30 ms, at most by 8. It divides its limit of 1,024 unfinished switches twice by that factor. The factor returns to 1 within 11 s. |
+| The median delay of the peers exceeds 30 ms | It limits the policy to 500 improvements and 500 escapes per second, divided twice by the factor for that delay. |
+| The delay exceeds 30 ms here or at one peer | It multiplies `failure_timeout_ms` by that factor, so a real failure under overload is repaired later too. |
+| `max_pending_requests`, `max_pending_bytes` or `max_range_backlog` is reached | It refuses new requests. |
+| Large writes, responses, retained commands or unacknowledged frames reach their share of the buffer budget | It delays or refuses requests and responses above 1 KiB. Small writes are refused only if a slow member makes the logs retain twice as much. |
+
+If a node or a majority returns to a cluster that is short of CPU time, requests can fail for over 30 s, which is a known issue. Reduce the load until the status is healthy.
+
+While the queue is full, a Redis connection holds its commands, because one refusal fails a whole pipeline.
+The latency metrics leave out that wait.
+A client with few requests in flight passes the queue, and has priority for half of the admissions.
+`resolve` and the operator's commands are refused last. The Rust client keeps the excess or sends it to another node;
+other clients should back off too. Component benchmarks has the throughput above the capacity.

@@ -228,4 +228,18 @@ mod tests {
             assert!(manual.contains(&format!("\n## {}\n", kind.get_name())), "{kind:?}");
         }
     }
+
+    #[test]
+    fn manual_has_an_entry_for_each_alert() {
+        let manual = include_str!("../../../docs/operate/runbook.md");
+        for rule in include_str!("../../../deploy/prometheus-alerts.yml").split("- alert: ").skip(1)
+        {
+            let name = rule.lines().next().unwrap();
+            let expected = match rule.split_once(", kind: ") {
+                Some((_, rest)) => format!("\n## {}\n", rest.split_once(' ').unwrap().0),
+                None => format!("\n| `{name}` |"),
+            };
+            assert!(manual.contains(&expected), "alert {name} needs {expected:?} in the runbook");
+        }
+    }
 }

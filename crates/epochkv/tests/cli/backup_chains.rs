@@ -296,7 +296,10 @@ async fn timer_unit_and_documented_procedure_undo_a_bad_deploy() {
     }
     run_timer();
 
-    let blocks = include_str!("../../../../docs/operate/backups.md").split("```sh\n").skip(1);
+    let page = include_str!("../../../../docs/operate/backups.md");
+    let mut sections = page.split("\n## ");
+    let section = sections.find(|section| section.starts_with("Undo a bad deploy\n")).unwrap();
+    let blocks = section.split("```sh\n").skip(1);
     let procedure: String = blocks.map(|block| block.split_once("```").unwrap().0).collect();
     let mut shell = create_shell(&runner, &procedure);
     run_command(shell.env("SERIES", "series").env("DEPLOYED_AT", deployed_at), 0);

@@ -46,7 +46,7 @@ impl Release {
         cluster.restart_nodes(nodes).await;
     }
 
-    /// Replaces the executable of `node` by this release, with the steps of `docs/operate/operations.md`.
+    /// Replaces the executable of `node` by this release, with the steps of `docs/operate/upgrade.md`.
     pub async fn install_on_node(self, cluster: &TestCluster, node: NodeId) {
         self.run_line(cluster, &format!("cluster can-stop {node} --wait 1m")).await;
         cluster.terminate_nodes(&[node]).await.unwrap();

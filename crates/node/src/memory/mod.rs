@@ -1,4 +1,4 @@
-//! The limits on the memory that clients can make a node use. `docs/operate/memory.md` derives the bound from them.
+//! The limits on the memory that clients can make a node use. `docs/operate/memory.md` states the resulting bound.
 //!
 //! | Memory | Limited by |
 //! |---|---|
