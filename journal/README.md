@@ -1,7 +1,7 @@
 # Journal
 
 One entry per design decision: the problem, the options with their numbers, what failed, and the choice. Figures are from the time of
-the entry; the pages in [`docs/`](../docs) describe the present.
+the entry; the pages in [`docs/`](../docs) describe the present. [Design details](details/README.md) has the thresholds and special cases that those omit.
 
 ## Consensus
 

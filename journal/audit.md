@@ -2,7 +2,7 @@
 
 ## Problem
 
-The simulator runs neither the sockets nor the threads. The [audit](../docs/internals/audit.md) does, but it had no packet loss, no slow disk and no value
+The simulator runs neither the sockets nor the threads. The [audit](../docs/internals/testing.md#the-audit) does, but it had no packet loss, no slow disk and no value
 above a few bytes, and its load seldom starts an executor thread. It could therefore pass without running most of the new code. A model that
 wrote none of the store's code extended it, and read that code.
 

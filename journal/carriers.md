@@ -34,7 +34,7 @@ A clean write takes 85 ms, and a request times out after 4 s.
 Five local nodes at 10,000 operations/s in timestamp order, with 30% injected loss on all links for 10 s: `9e211bb` failed 76,644 of 100,000 requests, and its
 write p99 was 3,275 ms in the next 3 s. Now no request fails, the p50 is 213 ms and the p99 1,253 ms, and the next 3 s have the clean p99 of 228 ms.
 
-Light loss still does not show. With the command of [the manual](../docs/internals/network.md#effect), at `--max-keys 200000 --time-scale 0.4` and a machine load of 138, the write p99 was 454 ms
+Light loss still does not show. With the command of [the manual](details/network.md#effect), at `--max-keys 200000 --time-scale 0.4` and a machine load of 138, the write p99 was 454 ms
 clean, 374 ms at 0.1% and 362 ms at 2% on one link, with 980 to 1,000 bytes per write. The run before it failed most requests of its last phase, while the generator lagged by 3.8 s.
 Neither replaces a run on a quiet machine.
 

@@ -1,6 +1,6 @@
 # Incremental backups
 
-After a bad deploy, a backup that was 49 s old lacked a quarter of the damaged records, and reading it needed a second cluster. [The design](../docs/internals/incremental-backups.md) makes an increment
+After a bad deploy, a backup that was 49 s old lacked a quarter of the damaged records, and reading it needed a second cluster. [The design](details/incremental-backups.md) makes an increment
 a snapshot whose first round is a delta. The options below were compared by reasoning, and only the chosen ones were built.
 
 | Question | Rejected | Chosen |

@@ -20,7 +20,7 @@ did list 10% as a limit, but an ordinary time daemon could exceed it. This was f
 
 **A retry through another interface was answered as another operation.** `INCREX` reports an overflow as an exceeded bound, so the
 frontend set a bound at the limit of `i64`. That changed the operation's hash, and the same increment with the same request ID
-through gRPC got `ID_MISMATCH`, for which the docs advised a new ID. The [audit](../docs/internals/audit.md) found it in its first run, because
+through gRPC got `ID_MISMATCH`, for which the docs advised a new ID. The [audit](../docs/internals/testing.md#the-audit) found it in its first run, because
 its retries change interface. Such a bound no longer counts in the hash.
 
 ## Files

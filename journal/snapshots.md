@@ -1,7 +1,7 @@
 # Snapshots, and the restore's speed
 
 A backup copied each range at its own moment, and ignored queues. With transactions that splits bookings, and omits acknowledged ones.
-[The design](../docs/internals/snapshots.md) differs from the first plan in two ways. Both came from reasoning, and the first plan was never built.
+[The design](details/snapshots.md) differs from the first plan in two ways. Both came from reasoning, and the first plan was never built.
 
 ## Deltas in place of held clones
 

@@ -1,7 +1,7 @@
 //! Bounded exhaustive search over five production [`epochkv_consensus::Replica`] values.
 //!
 //! A [`Bound`] fixes the commands and faults, and [`Bound::check`] covers every order of its events.
-//! `docs/internals/model-check.md` has the bounds, the invariants and the argument for each reduction.
+//! `docs/internals/testing.md` has the invariants and the argument for each reduction.
 
 mod bounds;
 mod choice;

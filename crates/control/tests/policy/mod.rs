@@ -1,6 +1,6 @@
 //! Tests of the policy and the load sampler on generated request traces.
 //!
-//! Run with `--nocapture` to print the figures of `docs/internals/policy.md`.
+//! Run with `--nocapture` to print the decisions in each phase.
 
 mod load;
 mod range;

@@ -1,4 +1,4 @@
-//! Where replicas end up. Run with `--nocapture` to print the figures of `docs/internals/placement.md`.
+//! Where replicas end up. Run with `--nocapture` to print the moves and the imbalance of each scenario.
 
 use std::collections::BTreeMap;
 

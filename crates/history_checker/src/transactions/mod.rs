@@ -1,4 +1,4 @@
-//! The check of transactions, holds and snapshots. `docs/internals/transaction-checker.md` states what each method decides.
+//! The check of transactions, holds and snapshots. `docs/internals/testing.md` states what each method decides.
 //!
 //! A history is correct if one serial order of its operations gives every recorded result, and:
 //!

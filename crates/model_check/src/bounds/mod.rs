@@ -39,7 +39,7 @@ enum Method {
 
 /// One finite scenario and the search that exhausts it.
 pub struct Bound {
-    /// The name on the command line and in `docs/internals/model-check.md`.
+    /// The name on the command line.
     pub name: &'static str,
     method: Method,
     scenario: Scenario,

@@ -1,4 +1,4 @@
-//! Transactions across ranges. `docs/internals/transaction-settlement.md` has the protocol.
+//! Transactions across ranges. `docs/internals/transactions.md` has the protocol.
 //!
 //! | File | Job |
 //! |---|---|

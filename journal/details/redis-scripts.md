@@ -2,7 +2,7 @@
 
 No replica runs a script, so replicas cannot diverge. The node that takes it reads the declared keys, runs it on that copy, and commits the net change of each key as
 one [transaction](transactions.md) that checks every key's version. After a conflict it runs the script again. The code is in `crates/resp/src/scripts/`, and the
-[guide](../guide/redis-scripts.md) has the limits.
+guide has the limits.
 
 ## Rounds
 
@@ -38,7 +38,7 @@ A retry, through any node, runs the script and walks the chain, until a commit a
 | Long, where it starts again after exceeding that | 1 | 250 ms | 32 MiB | 64 KiB |
 
 Connections take turns on each lane. A round starts no further script after 10 ms, or after 1 MiB of replies. A long script leaves the shared round of its keys.
-The interpreters' memory, at most about 40 MiB, is outside the [client buffers](../operate/memory.md#client-buffers). The copies of the keys count towards them.
+The interpreters' memory, at most about 40 MiB, is outside the client buffers. The copies of the keys count towards them.
 
 Each thread keeps one Lua 5.1 interpreter. A run gets a new table of globals, and the libraries are read-only. A hook checks the time every 64 instructions. No hook runs inside a C
 function, so `sandbox.lua` replaces those that could run long or overflow the stack: patterns, `string.rep`, `table.insert`, `table.remove`, `table.sort`, `unpack` and `xpcall`.

@@ -1,6 +1,6 @@
 # Incremental backups
 
-An increment is a [snapshot](snapshots.md) whose first round is already a delta. Nodes keep no state for it, and no clock decides what it holds. [The guide](../operate/backups.md) has the commands.
+An increment is a [snapshot](snapshots.md) whose first round is already a delta. Nodes keep no state for it, and no clock decides what it holds. The guide has the commands.
 
 | Code in `bulk_data/src/backup/` | Job |
 |---|---|
@@ -19,7 +19,7 @@ The delta has tombstones. A range that has purged one from that time, or removed
 
 A snapshot includes the effects of queued transactions. They drain later, with a later stamp, or are still queued in the next snapshot, whose first round must then include them. So an increment never undoes them.
 
-Stamps repeat if a whole cluster returns to older copies of its data directories, and the cluster ID stays. So after its snapshot each backup stores a *receipt*, a cancelled request ID, as an [import](../guide/bulk-data.md#interrupted-imports) does.
+Stamps repeat if a whole cluster returns to older copies of its data directories, and the cluster ID stays. So after its snapshot each backup stores a *receipt*, a cancelled request ID, as an import does.
 An increment checks its base's receipt before its snapshot, and again after it has stored its own. Backups and restores skip receipts.
 
 A node finds the changes by reading the stamp of every record in memory. So an increment's size follows the changes, but a small part of its time follows the data: 1,000 changed keys took 0.06 s among

@@ -47,7 +47,7 @@ Neither rejects a correct history.
 
 On 73,345 small incorrect histories, the constraints rejected 97.0% of those that the search rejected
 (`SEED_COUNT=300000 cargo test -p epochkv-history-checker comparison -- --nocapture`).
-[Component benchmarks](../component-benchmarks.md#history-checker) has their speed.
+Component benchmarks has their speed.
 
 ## What stays undecided
 

@@ -9,10 +9,10 @@ record against the promises below.
 
 | Option | Meaning |
 |---|---|
-| `--seed N` | Selects the requests and the faults. Timing is not reproducible. With an odd seed, the nodes start and end their core, executor and transport threads every 700 ms, `overlay_width=1` makes them [relay](../scale.md#the-overlay) requests, and leaders use `reads = "lease"`. An even seed has the default settings. |
+| `--seed N` | Selects the requests and the faults. Timing is not reproducible. With an odd seed, the nodes start and end their core, executor and transport threads every 700 ms, `overlay_width=1` makes them relay requests, and leaders use `reads = "lease"`. An even seed has the default settings. |
 | `--rounds N` | Repetitions of every fault; default 1 |
 | `--nodes N` | Default 10. From 20, a region's requests can take two hops. |
-| `--topology NAME`, `--set KEY=VALUE` | As for [`epochkv dev`](../guide/local-cluster.md) |
+| `--topology NAME`, `--set KEY=VALUE` | As for `epochkv dev` |
 | `--endpoints HOST:GRPC_PORT[/REDIS_PORT],...` | Uses a running cluster for `--duration-s` seconds, and injects no fault. It runs no import, backup or removal of request IDs. |
 | `--check FILE` | Only checks a recorded history |
 
@@ -89,7 +89,7 @@ shared machine with 32 cores, on a release build without link-time optimization.
 
 ## On separate machines
 
-At commit `8f9086d`, `--seed 908 --duration-s 180` with `--endpoints` ran against five [separate machines](../separate-machines.md). Its
+At commit `8f9086d`, `--seed 908 --duration-s 180` with `--endpoints` ran against five separate machines. Its
 202,555 attempts had no violation, and the replicas were equal.
 
 | Fault | Count |
@@ -107,19 +107,19 @@ violation in 864,437 attempts.
 
 | Promise | Covered by |
 |---|---|
-| In a local run: power loss, clock faults, and full or corrupt disks. SIGKILL keeps the page cache. | The [simulator](testing.md); disks also by the [process tests](../reference/guarantees.md#tests-on-real-processes) |
+| In a local run: power loss, clock faults, and full or corrupt disks. SIGKILL keeps the page cache. | The [simulator](testing.md); disks also by the process tests |
 | Recovery after a reboot, `declare-lost`, and serving without the configuration log | The process tests |
-| The stalls after reboots that [need an operator](../operate/runbook.md#unverified-disks) | The simulator and the process tests |
+| The stalls after reboots that need an operator | The simulator and the process tests |
 | Bounded memory and disk, overload, and a switch with 40,000 commands in flight. Apart from its imports, the audit sends at most a few thousand requests/s. | The process tests |
 | Bursts of large values. The audit sends them singly, and does not measure memory. | `.ci/suites/faults majority_stays_bounded`; `cargo test -p epochkv-runtime memory_purger` |
 | A plain UUIDv7 is remembered for an hour, and an ID of another form permanently. The audit uses both, but only for minutes. | `cargo test -p epochkv-kv` |
 | Generated IDs work under wrong clocks. The audit's writes without IDs use generated ones, but with right clocks. | `cargo test -p epochkv --test integration request_ids::`; the simulator |
 | The removal of permanent IDs, and operators' commands that arrive twice or late | The same, with the seed family `late-commands` |
 | No lease read without a `host` label, or between nodes that share one. The audit's nodes all have their own. | `cargo test -p epochkv --test integration faults::second_clock`; the seed family `frozen-host` |
-| The Rust and Python [clients](../guide/clients.md) retry a write with the same ID. The audit uses neither. | The process tests; `.ci/suites/python` |
-| A Redis command's [wait for admission](../reference/redis.md#limits), and its end at a timeout or at shutdown | Unit tests only: `cargo test -p epochkv-runtime submitter` |
-| Redis commands that wait behind an `UNAVAILABLE` or `UNKNOWN` on their key [are refused](../reference/redis.md#pipelining). The audit checks only that a refused command has no effect. | Unit tests only: `cargo test -p epochkv-resp refuses_commands_behind` |
-| A split at thousands of keys, and the placement of its parts | The [power-loss run](../separate-machines.md#power-loss); `cargo test -p epochkv-kv -p epochkv-control` |
+| The Rust and Python clients retry a write with the same ID. The audit uses neither. | The process tests; `.ci/suites/python` |
+| A Redis command's wait for admission, and its end at a timeout or at shutdown | Unit tests only: `cargo test -p epochkv-runtime submitter` |
+| Redis commands that wait behind an `UNAVAILABLE` or `UNKNOWN` on their key are refused. The audit checks only that a refused command has no effect. | Unit tests only: `cargo test -p epochkv-resp refuses_commands_behind` |
+| A split at thousands of keys, and the placement of its parts | The power-loss run; `cargo test -p epochkv-kv -p epochkv-control` |
 | Rare interleavings inside a switch | The simulator and the [model check](model-check.md) |
 | Latency, the 4 s request timeout, the quality of the policy's choices, and no errors during a rolling restart | [Benchmarks](benchmarking.md) and `.ci/suites/operations` |
 | Upgrades and mixed releases | `.ci/suites/upgrade` |

@@ -81,7 +81,7 @@ The origin takes no part in this. If it dies between two parts, the other keys w
 
 | Condition | Effect |
 |---|---|
-| The first undecided part of a key stays undecided for 2 s | That key refuses new requests as unavailable. The node reports [`stalled-key`](../operate/runbook.md#stalled-key), with the key and the awaited range. |
+| The first undecided part of a key stays undecided for 2 s | That key refuses new requests as unavailable. The node reports `stalled-key`, with the key and the awaited range. |
 | The queues and retained outcomes of a range reach 64 MiB | Its keys with queues refuse writes as overloaded. Both count in `max_data_bytes`; the views, which take about twice as much, do not. |
 | More votes are overdue than a node may ask about: 4,096 at once, and then 2,500 per second | It asks about the longest overdue ones first. An inquiry about each would sustain an overload. An origin has the same limit. |
 | The pages of waiting scans exceed the node's budget for buffers | Further scans that would wait are refused as overloaded. |
