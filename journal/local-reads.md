@@ -38,7 +38,7 @@
 
 ## Speed
 
-[The guide](../docs/guide/local-reads.md#measurements) has the figures. They are from 10 nodes on a shared machine with a load average near 100, and from a build before the two fixes above. 45 nodes and a quiet machine were not measured.
+[The guide](details/programmers-manual.md#measurements) has the figures. They are from 10 nodes on a shared machine with a load average near 100, and from a build before the two fixes above. 45 nodes and a quiet machine were not measured.
 
 The read p50 (3.5 ms against 2) and the CPU time (5.3 cores against 2.4) miss their targets. A read needs three passes: its arrival, the second clock's answer, and that answer's arrival.
 

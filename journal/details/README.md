@@ -22,3 +22,4 @@ They have the thresholds, special cases, measurements and test inventories that 
 - [Transaction settlement](transaction-settlement.md)
 - [Transactions](transactions.md)
 - [Watches](watches.md)
+- [The programmer's manual](programmers-manual.md): the sections of the guide and the reference that lost detail

@@ -1,5 +1,5 @@
 //! Faults on real processes under checked load. `.ci/suites/faults` runs it, and
-//! `docs/reference/guarantees.md` lists what each test covers.
+//! `docs/reference/guarantees.md` states the promises that they check.
 
 mod consecutive_switches;
 mod damaged_files;
