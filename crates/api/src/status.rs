@@ -120,6 +120,16 @@ pub struct NodeStatus {
     pub http_port: Option<u16>,
 }
 
+impl NodeStatus {
+    /// Removes everything that can name a key.
+    pub fn redact_keys(&mut self) {
+        self.oldest_stalled_key = None;
+        for problem in &mut self.health.problems {
+            problem.message = "the details require a token without prefixes".to_owned();
+        }
+    }
+}
+
 /// A key whose queue starts with a transaction that lacks the vote of another key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StalledKey {

@@ -6,7 +6,7 @@ use std::io::Write;
 
 use bytes::Bytes;
 use epochkv_api::{ClusterVersion, Directory, KeyInterval};
-use epochkv_client::{AdminClient, Client, ReadResult, Scan};
+use epochkv_client::{AdminClient, Client, ReadResult, RefusalReason, Scan};
 use epochkv_kv::BackupItem;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
@@ -70,6 +70,9 @@ async fn export_snapshot(
     let snapshot = Snapshot::read_cluster(&admin, scope, progress).await.inspect_err(|error| {
         if matches!(error, Error::Client(error) if error.is_retryable()) {
             progress.report_notice("a snapshot calls the nodes at their advertised addresses; --no-snapshot needs only one endpoint");
+        }
+        if matches!(error, Error::Client(error) if error.get_refusal_reason() == Some(RefusalReason::PermissionDenied)) {
+            progress.report_notice("a snapshot copies whole ranges; --no-snapshot reads only the selected keys");
         }
     })?;
     let read_part = |index| snapshot.read_part(index);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use epochkv_client::proto::{CLUSTER_ID_METADATA_KEY, CLUSTER_NAME_METADATA_KEY};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_frontend::FrontendContext;
-use epochkv_platform::Role;
+use epochkv_platform::{Grant, Role};
 use tokio_util::sync::CancellationToken;
 use tonic::metadata::MetadataMap;
 
@@ -20,19 +20,22 @@ impl Gate {
         Self { context: Arc::new(context) }
     }
 
-    /// Returns the caller's role if it includes `required` and the caller expects this cluster.
-    pub async fn admit_call(
-        &self,
-        metadata: &MetadataMap,
-        required: Role,
-    ) -> Result<Role, Refusal> {
+    /// Admits a call that can reveal or affect any key: the caller needs the role `required`, and a token without prefixes.
+    pub async fn admit_call(&self, metadata: &MetadataMap, required: Role) -> Result<(), Refusal> {
+        let grant = self.admit_key_call(metadata).await?;
+        grant.require_role(required)?;
+        Ok(grant.require_all_keys()?)
+    }
+
+    /// Returns the caller's grant if the caller expects this cluster. The call must check its keys against that grant.
+    pub async fn admit_key_call(&self, metadata: &MetadataMap) -> Result<Grant, Refusal> {
         // The cluster comes first: a client skips a node of another cluster, but a refused token is final.
-        let role = self.authenticate(metadata);
+        let grant = self.authenticate(metadata);
         if let Some(expected) = metadata.get(CLUSTER_ID_METADATA_KEY) {
             let actual = self.context.node.get_cluster_id().await;
             let actual = actual.ok_or(epochkv_node::Refusal::Uninitialized)?.to_string();
             if *expected != actual {
-                let message = match role {
+                let message = match grant {
                     Ok(_) => format!("the node's cluster_id is {actual}, not {expected:?}"),
                     Err(_) => format!("the node's cluster_id is not {expected:?}"),
                 };
@@ -45,7 +48,7 @@ impl Gate {
                 (expected.to_bytes().unwrap_or_default(), &self.context.cluster_name);
             if expected != actual.as_bytes() {
                 let expected = String::from_utf8_lossy(&expected);
-                let message = match (&role, self.context.node.get_cluster_id().await) {
+                let message = match (&grant, self.context.node.get_cluster_id().await) {
                     (Ok(_), Some(id)) => format!(
                         "the node's cluster_name is {actual:?}, not {expected:?}; its cluster_id is {id}"
                     ),
@@ -57,16 +60,12 @@ impl Gate {
                 return Err(Refusal::new(RefusalReason::Uninitialized, message));
             }
         }
-        let role = role?;
-        role.require_role(required)?;
-        Ok(role)
+        grant
     }
 
-    /// Returns the role of the bearer token in `metadata`.
-    pub fn authenticate(&self, metadata: &MetadataMap) -> Result<Role, Refusal> {
-        let header = metadata.get("authorization").map(|value| value.as_bytes());
-        let token = header.and_then(parse_bearer_token);
-        Ok(self.context.authenticator.authenticate(token)?)
+    /// Returns the grant of the bearer token in `metadata`.
+    pub fn authenticate(&self, metadata: &MetadataMap) -> Result<Grant, Refusal> {
+        Ok(self.context.authenticator.authenticate(find_token(metadata))?)
     }
 
     /// Refuses a stream's new requests from the start of the shutdown, so that its client moves to another node.
@@ -85,6 +84,11 @@ fn refuse_if_cancelled(token: &CancellationToken) -> Result<(), Refusal> {
         return Err(Refusal::new(RefusalReason::ShuttingDown, "the node is shutting down"));
     }
     Ok(())
+}
+
+/// Returns the bearer token in `metadata`.
+pub fn find_token(metadata: &MetadataMap) -> Option<&[u8]> {
+    parse_bearer_token(metadata.get("authorization")?.as_bytes())
 }
 
 /// Returns the token of an `authorization` header with the `Bearer` scheme.

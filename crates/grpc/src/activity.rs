@@ -42,7 +42,7 @@ impl ActivityMonitor {
         let result = self.activity.record_request(|| {
             let header = headers.get(AUTHORIZATION);
             let token = header.and_then(|header| parse_bearer_token(header.as_bytes()));
-            self.authenticator.find_role(token).ok()
+            self.authenticator.find_grant(token).ok().map(|grant| grant.get_role())
         });
         result.map_err(|error| Refusal::new(RefusalReason::Unavailable, error.to_string()))
     }

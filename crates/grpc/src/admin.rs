@@ -11,7 +11,7 @@ use epochkv_control::ConfigCommand;
 use epochkv_frontend::charged_body::compute_response_charge;
 use epochkv_frontend::listing_budget::ListingBudget;
 use epochkv_node::Node;
-use epochkv_platform::{FaultInjector, FaultRules, Role, machine};
+use epochkv_platform::{FaultInjector, FaultRules, Grant, Role, machine};
 use epochkv_runtime::NodeHandle;
 use epochkv_runtime::machine_files::remove_move_record;
 use serde::{Serialize, de::DeserializeOwned};
@@ -22,6 +22,7 @@ use super::access::Gate;
 use super::backup::{ChunkStream, CopyBudget, start_backup};
 use super::budget::CallMemory;
 use super::data::create_unknown_status;
+use super::operator_log::{Operator, OperatorLog};
 
 type CallResult<T> = Result<Response<T>, Status>;
 
@@ -40,7 +41,7 @@ impl AdminService {
         Self { gate, copy_budget, directory_budget, query_budget, status_budget }
     }
 
-    /// Returns the message of `request` if the caller has the role `required`.
+    /// Returns the message of `request` if the caller has the role `required`, and a token without prefixes.
     async fn admit_call<T>(&self, request: Request<T>, required: Role) -> Result<T, Refusal> {
         self.gate.admit_call(request.metadata(), required).await?;
         Ok(request.into_inner())
@@ -52,10 +53,26 @@ impl AdminService {
         mut request: Request<T>,
         required: Role,
     ) -> Result<T, Refusal> {
+        self.ignore_cluster_id_if_empty(&mut request).await;
+        self.admit_call(request, required).await
+    }
+
+    async fn ignore_cluster_id_if_empty<T>(&self, request: &mut Request<T>) {
         if self.get_node().get_cluster_id().await.is_none() {
             request.metadata_mut().remove(proto::CLUSTER_ID_METADATA_KEY);
         }
-        self.admit_call(request, required).await
+    }
+
+    /// Admits the operator's `command`, and logs it if a valid token is refused.
+    async fn admit_command<T>(
+        &self,
+        request: Request<T>,
+        command: &'static str,
+    ) -> Result<(T, Operator), Refusal> {
+        let operator = identify_operator(&request, command);
+        let grant = self.gate.admit_key_call(request.metadata()).await?;
+        require_admin(&grant, &operator)?;
+        Ok((request.into_inner(), operator))
     }
 
     /// Awaits `read`, which needs the core thread and has no effect. It is refused during a stall of the disk.
@@ -81,7 +98,8 @@ impl Admin for AdminService {
         request: Request<proto::GetDirectoryRequest>,
     ) -> CallResult<proto::GetDirectoryResponse> {
         let call = CallMemory::from_request(&request);
-        let since_version = self.admit_call(request, Role::Read).await?.since_version;
+        let grant = self.gate.admit_key_call(request.metadata()).await?;
+        let since_version = request.into_inner().since_version;
         let cluster_id = self.get_node().get_cluster_id().await;
         // A client that is up to date, or only asks for the cluster's ID, must not wait behind whole directories.
         let info = self.gate.context.info.clone();
@@ -102,7 +120,11 @@ impl Admin for AdminService {
             }
             false => None,
         };
-        let delta = self.read_node(self.get_node().get_directory_delta(since_version)).await?;
+        let mut delta = self.read_node(self.get_node().get_directory_delta(since_version)).await?;
+        // A range starts at a key that some client has written.
+        if let Some(keys) = grant.find_allowed_keys() {
+            delta.redact_bounds(keys);
+        }
         let delta = encode_listing(delta.iter_routes().count(), delta, permit, call).await.text;
         let expired_times = self.read_node(self.get_node().list_future_expired_times()).await?;
         let expired_times = (expired_times.into_iter())
@@ -156,25 +178,38 @@ impl Admin for AdminService {
 
     async fn configure(&self, request: Request<Document<OperatorCommand>>) -> CallResult<Empty> {
         let ticket = request.metadata().get(proto::TICKET_METADATA_KEY).cloned();
-        let command = self.admit_call(request, Role::Admin).await?.parse_value()?;
+        let (command, operator) = self.admit_command(request, "Configure").await?;
+        let command = command.parse_value()?;
+        operator.record_command(&command);
         let ticket = ticket.map(|text| proto::decode_json(text.to_str().unwrap_or_default()));
         let command = match ticket.transpose()? {
             Some(ticket) => ConfigCommand::Ticketed(ticket, command),
             None => command.into(),
         };
         match self.get_node().execute(epochkv_node::Request::Configure(command)).await {
-            epochkv_node::Response::Configure(result) => result.map_err(convert_rejection)?,
+            epochkv_node::Response::Configure(result) => {
+                result.map_err(|message| operator.record_refusal(convert_rejection(message)))?
+            }
             failure => return Err(convert_failure(failure)),
         }
         Ok(Response::new(Empty {}))
     }
 
-    async fn get_node_status(&self, request: Request<Empty>) -> CallResult<Document<NodeStatus>> {
-        self.admit_node_call(request, Role::Read).await?;
+    async fn get_node_status(
+        &self,
+        mut request: Request<Empty>,
+    ) -> CallResult<Document<NodeStatus>> {
+        self.ignore_cluster_id_if_empty(&mut request).await;
+        let grant = self.gate.admit_key_call(request.metadata()).await?;
         let status = self.read_node(self.get_node().read_status(|node| node.get_status())).await?;
         let context = &self.gate.context;
         let (health, http_port) = (context.health.get_health(), Some(context.http_port));
-        Ok(Response::new(Document::from_value(&NodeStatus { health, http_port, ..status })))
+        let mut status = NodeStatus { health, http_port, ..status };
+        // An import needs the node's boot, also with a token that has prefixes.
+        if grant.find_allowed_keys().is_some() {
+            status.redact_keys();
+        }
+        Ok(Response::new(Document::from_value(&status)))
     }
 
     async fn get_replica_statuses(
@@ -209,25 +244,35 @@ impl Admin for AdminService {
     }
 
     async fn initialize(&self, request: Request<Document<Genesis>>) -> CallResult<Empty> {
-        let genesis = self.admit_call(request, Role::Admin).await?.parse_value()?;
+        let (genesis, operator) = self.admit_command(request, "Initialize").await?;
+        let genesis = genesis.parse_value()?;
+        operator.record_command(&genesis);
         let result = self.get_node().call(move |node| node.initialize(&genesis)).await;
-        result.map_err(Refusal::invalid)?;
+        result.map_err(|message| operator.record_refusal(Refusal::invalid(message)))?;
         Ok(Response::new(Empty {}))
     }
 
-    async fn declare_lost(&self, request: Request<proto::DeclareLostRequest>) -> CallResult<Empty> {
-        let lost_node = NodeId(self.admit_node_call(request, Role::Admin).await?.node_id);
+    async fn declare_lost(
+        &self,
+        mut request: Request<proto::DeclareLostRequest>,
+    ) -> CallResult<Empty> {
+        self.ignore_cluster_id_if_empty(&mut request).await;
+        let (request, operator) = self.admit_command(request, "DeclareLost").await?;
+        operator.record_command(&request);
+        let lost_node = NodeId(request.node_id);
         self.get_node().call(move |node| node.declare_lost(lost_node)).await;
         Ok(Response::new(Empty {}))
     }
 
     async fn confirm_disk(&self, request: Request<proto::ConfirmDiskRequest>) -> CallResult<Empty> {
+        let (request, operator) = self.admit_command(request, "ConfirmDisk").await?;
+        operator.record_command(&request);
         let proto::ConfirmDiskRequest {
             boot,
             is_restored,
             accepts_dropped_frame,
             is_original_emptied,
-        } = self.admit_call(request, Role::Admin).await?;
+        } = request;
         let result = self.get_node().call(move |node| {
             if node.has_moved_directory() && !is_restored && !is_original_emptied {
                 return Err("the data directory has run on another machine, and is_original_emptied is not set".to_owned());
@@ -241,7 +286,7 @@ impl Admin for AdminService {
             }
             Ok(())
         });
-        result.await.map_err(Refusal::invalid)?;
+        result.await.map_err(|message| operator.record_refusal(Refusal::invalid(message)))?;
         if is_original_emptied {
             let data_directory = self.gate.context.data_directory.clone();
             _ = tokio::task::spawn_blocking(move || remove_move_record(&data_directory)).await;
@@ -249,14 +294,18 @@ impl Admin for AdminService {
         Ok(Response::new(Empty {}))
     }
 
-    async fn set_fault_rules(&self, request: Request<proto::FaultRules>) -> CallResult<Empty> {
-        let rules = self.admit_node_call(request, Role::Admin).await?;
-        self.get_faults()?.set_rules(FaultRules {
-            blocked_nodes: rules.blocked_nodes.into_iter().map(NodeId).collect(),
-            delays_us: rules.delays_us,
-            losses_ppm: rules.losses_ppm,
-            sync_us: rules.sync_us,
-        });
+    async fn set_fault_rules(&self, mut request: Request<proto::FaultRules>) -> CallResult<Empty> {
+        self.ignore_cluster_id_if_empty(&mut request).await;
+        let (rules, operator) = self.admit_command(request, "SetFaultRules").await?;
+        operator.record_command(&rules);
+        self.get_faults().map_err(|refusal| operator.record_refusal(refusal))?.set_rules(
+            FaultRules {
+                blocked_nodes: rules.blocked_nodes.into_iter().map(NodeId).collect(),
+                delays_us: rules.delays_us,
+                losses_ppm: rules.losses_ppm,
+                sync_us: rules.sync_us,
+            },
+        );
         Ok(Response::new(Empty {}))
     }
 
@@ -274,8 +323,18 @@ impl Admin for AdminService {
     type BackupStream = ChunkStream;
 
     async fn backup(&self, request: Request<proto::BackupRequest>) -> CallResult<ChunkStream> {
-        let role = self.gate.admit_call(request.metadata(), Role::Read).await?;
-        let stream = start_backup(self.get_node(), &self.copy_budget, request.into_inner(), role);
+        let operator = identify_operator(&request, "Backup");
+        let grant = self.gate.admit_key_call(request.metadata()).await?;
+        // Even a copy of one interval has its range's bounds, and the other keys of its transactions.
+        grant.require_all_keys().map_err(Refusal::from)?;
+        let authorize_requests =
+            || require_admin(&grant, &operator).map(|()| operator.record_first_call(&()));
+        let stream = start_backup(
+            self.get_node(),
+            &self.copy_budget,
+            request.into_inner(),
+            authorize_requests,
+        );
         Ok(Response::new(stream.await?))
     }
 
@@ -288,6 +347,16 @@ impl Admin for AdminService {
         let call = self.get_node().call(move |node| node.set_drain_pause(snapshot_id, is_paused));
         Ok(Response::new(proto::SetDrainPauseResponse { start_delay_us: call.await }))
     }
+}
+
+fn identify_operator<T>(request: &Request<T>, command: &'static str) -> Operator {
+    OperatorLog::from_extensions(request.extensions())
+        .identify_operator(request.metadata(), command)
+}
+
+/// A token with the role `admin` has no prefixes.
+fn require_admin(grant: &Grant, operator: &Operator) -> Result<(), Refusal> {
+    grant.require_role(Role::Admin).map_err(|error| operator.record_refusal(error.into()))
 }
 
 /// Encodes a `listing` of `entry_count` entries. A long one would delay every request of the frontends' thread.

@@ -8,7 +8,6 @@ use epochkv_client::{Refusal, RefusalReason, get_unix_ms};
 use epochkv_consensus::{ProtocolKind, RangeId};
 use epochkv_kv::{BackupItem, RecordSelection, SelectionQuery, SnapshotQuery, Store};
 use epochkv_node::{CopyRequest, RangeCopy, Request, Response};
-use epochkv_platform::Role;
 use epochkv_runtime::NodeHandle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
@@ -60,12 +59,13 @@ impl CopyBudget {
     }
 }
 
-/// Copies a range with every write that was acknowledged before this call, for a caller with `role`.
+/// Copies a range with every write that was acknowledged before this call. `authorize_requests` decides on a copy that
+/// includes request IDs.
 pub async fn start_backup(
     node: &NodeHandle,
     budget: &CopyBudget,
     request: BackupRequest,
-    role: Role,
+    authorize_requests: impl FnOnce() -> Result<(), Refusal>,
 ) -> Result<ChunkStream, Refusal> {
     let range = RangeId(request.range_id);
     let selection: Option<SelectionQuery> = decode_optional_json(&request.id_selection)?;
@@ -74,7 +74,7 @@ pub async fn start_backup(
         .as_ref()
         .is_none_or(|query| query.records.is_some_and(|records| !records.omits_requests));
     if has_requests || selection.is_some() {
-        role.require_role(Role::Admin)?;
+        authorize_requests()?;
     }
     if let Some(query) = &query
         && query.records.is_none_or(|records| records.since_s.is_some())

@@ -4,14 +4,15 @@ use epochkv_client::Refusal;
 use epochkv_client::proto::key_value_server::KeyValue;
 use epochkv_client::proto::{self, request::Operation, response::Outcome};
 use epochkv_frontend::read_ahead;
-use epochkv_platform::Role;
 use tonic::metadata::MetadataValue;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::access::Gate;
 use super::budget::{CallMemory, fit_response, get_element_size};
 use super::deadline::{CallDeadline, create_deadline_refusal};
-use super::requests::{PreparedRequest, encode_outcome, prepare_request, scan_ranges};
+use super::requests::{
+    PreparedRequest, check_scan_prefixes, encode_outcome, prepare_request, scan_ranges,
+};
 
 pub struct DataService {
     pub gate: Gate,
@@ -25,7 +26,7 @@ impl DataService {
         into_operation: fn(T) -> Operation,
         select_result: fn(Outcome) -> Result<R, Outcome>,
     ) -> Result<Response<R>, Status> {
-        let role = self.gate.admit_call(request.metadata(), Role::Read).await?;
+        let grant = self.gate.admit_key_call(request.metadata()).await?;
         self.gate.check_serving_calls()?;
         let deadline = request.extensions().get::<CallDeadline>().copied().unwrap_or_default();
         let call = CallMemory::from_request(&request);
@@ -33,7 +34,7 @@ impl DataService {
         call.charge_elements(get_element_size(&operation))?;
         let PreparedRequest { request, generated_id } = prepare_request(
             Some(operation),
-            role,
+            &grant,
             self.gate.context.node.get_request_id_time_ms(),
             self.gate.context.requires_request_ids,
         )?;
@@ -151,8 +152,9 @@ impl KeyValue for DataService {
         &self,
         request: Request<proto::ScanRequest>,
     ) -> Result<Response<proto::RangeStarts>, Status> {
-        self.gate.admit_call(request.metadata(), Role::Read).await?;
+        let grant = self.gate.admit_key_call(request.metadata()).await?;
         let scan = epochkv_kv::Scan::from(request.into_inner());
+        check_scan_prefixes(&scan, &grant).map_err(Refusal::from)?;
         let starts =
             read_ahead::list_range_starts(&self.gate.context.node, &scan, scan.limit as usize)
                 .await

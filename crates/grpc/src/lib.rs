@@ -13,6 +13,7 @@ mod data;
 mod deadline;
 mod health;
 mod http2;
+mod operator_log;
 mod protocol_checks;
 mod request_body;
 mod requests;
@@ -43,9 +44,12 @@ use self::access::Gate;
 use self::activity::ActivityMonitor;
 use self::budget::{CallMemory, ConnectionBudget};
 use self::call_input::CallInput;
+use self::operator_log::OperatorLog;
 use self::request_body::{MessageReader, MeteredBody};
 use self::yielding_socket::YieldingSocket;
 
+/// The start of the paths of the `Admin` service.
+const ADMIN_PATH_PREFIX: &str = "/epochkv.v1.Admin/";
 /// The largest count of concurrent calls on one connection. Clients queue further calls.
 const MAX_CALLS_PER_CONNECTION: u32 = 1024;
 /// The HTTP/2 flow-control window, which bounds the unread input of a connection.
@@ -62,7 +66,7 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let (gate, shutdown) = (Gate::new(context.clone()), context.shutdown.clone());
     let routes = create_routes(gate.clone());
     let authenticator = context.authenticator.clone();
-    let serve = move |connection, _, activity| {
+    let serve = move |connection, address, activity| {
         let monitor = ActivityMonitor::new(activity, authenticator.clone());
         // A generated client answers GOAWAY by connecting to the same address, and only a failed connection moves it
         // to another. So a connection that is opened during the handover is served until the listener closes.
@@ -75,6 +79,7 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
             gate.clone(),
             shutdown,
             monitor,
+            OperatorLog::new(authenticator.clone(), address),
             placement.clone(),
         );
         async move { placement.run_task(serve).await }
@@ -106,6 +111,7 @@ async fn serve_connection(
     gate: Gate,
     shutdown: CancellationToken,
     monitor: ActivityMonitor,
+    operator_log: OperatorLog,
     placement: Placement,
 ) {
     let socket = YieldingSocket::new(monitor.watch_preface(socket));
@@ -113,9 +119,14 @@ async fn serve_connection(
     let budget = ConnectionBudget::new(memory.clone());
     let shutdown = shutdown.child_token();
     let run_connection =
-        http2::serve_calls(socket, placement.clone(), shutdown.clone(), move |request| {
+        http2::serve_calls(socket, placement.clone(), shutdown.clone(), move |mut request| {
             let admission =
                 monitor.record_call(request.headers()).inspect_err(|_| shutdown.cancel());
+            if request.uri().path().starts_with(ADMIN_PATH_PREFIX)
+                || request.uri().path() == stream::EXECUTE_PATH
+            {
+                request.extensions_mut().insert(operator_log.clone());
+            }
             let response = serve_call(
                 request,
                 routes.clone(),

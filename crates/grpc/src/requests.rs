@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use epochkv_client::proto::{self, request::Operation, response::Outcome};
 use epochkv_client::{Refusal, Reply};
+use epochkv_consensus::KeyInterval;
 use epochkv_frontend::read_ahead::skip_empty_ranges;
-use epochkv_kv::{Deadline, Lifetime, MAX_KEY_SIZE, ReadResult, Scan, ScanPage};
+use epochkv_kv::{Deadline, HoldAction, Lifetime, MAX_KEY_SIZE, ReadResult, Scan, ScanPage};
 use epochkv_node::{Request, Response};
-use epochkv_platform::Role;
+use epochkv_platform::{AccessError, Grant, Role};
 use epochkv_runtime::{Awaited, ClientMemory, NodeHandle};
 
 /// The size of a page from which it is not continued into the next range.
@@ -23,10 +24,10 @@ pub struct PreparedRequest {
     pub generated_id: Bytes,
 }
 
-/// Checks the role and the limits, and gives a write without a request ID a new one unless `requires_request_ids`.
+/// Checks the grant and the limits, and gives a write without a request ID a new one unless `requires_request_ids`.
 pub fn prepare_request(
     operation: Option<Operation>,
-    role: Role,
+    grant: &Grant,
     unix_ms: u64,
     requires_request_ids: bool,
 ) -> Result<PreparedRequest, Refusal> {
@@ -34,10 +35,11 @@ pub fn prepare_request(
     // A restore is idempotent without an ID.
     let is_restore = matches!(operation, Operation::Restore(_));
     if is_restore {
-        role.require_role(Role::Admin)?;
+        grant.require_role(Role::Admin)?;
     }
     let mut request = epochkv_client::Request::try_from(operation)?;
-    role.require_role(request.find_request_id().map_or(Role::Read, |_| Role::Write))?;
+    grant.require_role(request.find_request_id().map_or(Role::Read, |_| Role::Write))?;
+    check_prefixes(&request, grant)?;
     let generated_id = request.assign_request_id(unix_ms).cloned().unwrap_or_default();
     if requires_request_ids && !generated_id.is_empty() && !is_restore {
         return Err(Refusal::invalid(
@@ -53,6 +55,29 @@ pub fn prepare_request(
         epochkv_client::Request::Scan(scan) => Request::Scan(validate_scan(scan)?),
     };
     Ok(PreparedRequest { request, generated_id })
+}
+
+/// Checks that `grant` covers every key that `request` names.
+fn check_prefixes(request: &epochkv_client::Request, grant: &Grant) -> Result<(), AccessError> {
+    match request {
+        epochkv_client::Request::Get(key) => grant.require_keys([key]),
+        epochkv_client::Request::Write(command) => grant.require_keys([&command.key]),
+        epochkv_client::Request::Transaction(transaction) => {
+            grant.require_keys(transaction.operations.iter().map(|operation| &operation.key))
+        }
+        epochkv_client::Request::Hold(request) => {
+            if let HoldAction::Create { legs, .. } = &request.action {
+                grant.require_keys(legs.iter().map(|leg| &leg.key))?;
+            }
+            grant.require_keys([&request.key])
+        }
+        epochkv_client::Request::Scan(scan) => check_scan_prefixes(scan, grant),
+    }
+}
+
+/// Checks that `grant` covers the interval of `scan`.
+pub fn check_scan_prefixes(scan: &Scan, grant: &Grant) -> Result<(), AccessError> {
+    grant.require_interval(&KeyInterval { start: scan.start.clone(), end: scan.end.clone() })
 }
 
 fn validate_scan(scan: Scan) -> Result<Scan, Refusal> {

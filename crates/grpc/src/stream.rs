@@ -15,8 +15,8 @@ use bytes::{BufMut, Bytes};
 use epochkv_client::proto::{self, RequestBatch, ResponseBatch, response::Outcome};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_frontend::Placement;
+use epochkv_kv::{Command, Operation, RemovalStep};
 use epochkv_node::{Request, Response, SMALL_PAYLOAD_BYTES};
-use epochkv_platform::Role;
 use epochkv_runtime::{
     Awaited, Charge, NodeHandle, REQUEST_OVERHEAD, ResponseReceiver, ResponseSink,
 };
@@ -38,6 +38,7 @@ use super::budget::{
     ConnectionBudget, ELEMENT_OVERHEAD, Reservation, create_memory_refusal, fit_response,
 };
 use super::call_input::CallInput;
+use super::operator_log::OperatorLog;
 use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request};
 use super::scan_queue::ScanQueue;
@@ -73,7 +74,7 @@ pub async fn start_stream(
         return Err(Refusal::new(RefusalReason::Overloaded, message));
     }
     let stream = budget.streams.reserve(1);
-    gate.admit_call(&metadata, Role::Read).await?;
+    gate.admit_key_call(&metadata).await?;
     let memory = &budget.memory;
     let input = MessageReader::new(body, memory.clone(), gate.context.limits.max_message_bytes);
     let (sink, responses) = NodeHandle::create_response_channel(memory);
@@ -82,6 +83,8 @@ pub async fn start_stream(
         scans: ScanQueue::new(gate.context.node.clone(), memory.clone()),
         gate,
         metadata,
+        operator_log: OperatorLog::from_extensions(&head.extensions),
+        has_logged_restore: false,
         sink,
         callers: Slab::new(),
         unanswered_bytes: 0,
@@ -118,6 +121,8 @@ fn get_request_size(request: &proto::Request) -> usize {
 struct Session {
     gate: Gate,
     metadata: MetadataMap,
+    operator_log: OperatorLog,
+    has_logged_restore: bool,
     sink: ResponseSink,
     /// Only the requests whose tag is not enough, because each entry costs two cache misses.
     callers: Slab<Caller>,
@@ -226,7 +231,7 @@ impl Session {
     /// Submits the batch. An error ends the input, and none of the batch's requests has an effect.
     fn handle_batch(&mut self, batch: RequestBatch) -> Result<(), Refusal> {
         // A token that a reload has revoked stops working on open streams too.
-        let role = self.gate.authenticate(&self.metadata)?;
+        let grant = self.gate.authenticate(&self.metadata)?;
         let limit =
             self.gate.context.limits.max_batch_requests.min(RequestBatch::MAX_DECODED_LENGTH);
         let request_count = batch.requests.len() + batch.skipped_count;
@@ -266,15 +271,19 @@ impl Session {
         for (index, request) in batch.requests.into_iter().enumerate() {
             let request_size = get_request_size(&request);
             let proto::Request { tag, operation } = request;
+            let is_restore = matches!(operation, Some(proto::request::Operation::Restore(_)));
             let admission = match index < admitted_count {
                 true => serving.clone(),
                 false => Err(create_memory_refusal(size)),
             };
             match admission
-                .and_then(|()| prepare_request(operation, role, unix_ms, requires_request_ids))
+                .and_then(|()| prepare_request(operation, &grant, unix_ms, requires_request_ids))
             {
                 Err(refusal) => self.queue_response(tag, refusal.into(), 0),
                 Ok(PreparedRequest { request, generated_id }) => {
+                    if is_restore {
+                        self.log_restore(&request);
+                    }
                     let node_tag =
                         self.register_caller(Caller { tag, generated_id, size: request_size });
                     match request {
@@ -287,6 +296,27 @@ impl Session {
         self.update_charges();
         self.gate.context.node.submit(submissions, &self.sink);
         Ok(())
+    }
+
+    /// Logs a request of the operation `restore`, which also carries the commands on request IDs. It logs no record's content.
+    #[cold]
+    fn log_restore(&mut self, request: &Request) {
+        let Request::Write(Command { operation, .. }) = request else { return };
+        let identify = |command| self.operator_log.identify_operator(&self.metadata, command);
+        match operation {
+            Operation::Removal(step) => match **step {
+                // These only prepare a removal, or are part of a restore.
+                RemovalStep::RaiseStampFloor(_)
+                | RemovalStep::AdoptRemovedIds(_)
+                | RemovalStep::AdoptExpiredIds(_) => {}
+                _ => identify("ChangeRequestIds").record_command(step),
+            },
+            _ if self.has_logged_restore => {}
+            _ => {
+                identify("Restore").record_first_call(&());
+                self.has_logged_restore = true;
+            }
+        }
     }
 
     /// Returns the tag that the node sees. It need not be unique.
@@ -376,6 +406,8 @@ mod tests {
             scans: ScanQueue::new(context.node.clone(), memory.clone()),
             gate: Gate::new(context),
             metadata: MetadataMap::new(),
+            operator_log: OperatorLog::new(Default::default(), ([127, 0, 0, 1], 1).into()),
+            has_logged_restore: false,
             sink: NodeHandle::create_response_channel(&memory).0,
             callers: Slab::new(),
             unanswered_bytes: 0,

@@ -5,8 +5,8 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use epochkv_api::WatchTarget;
 use epochkv_client::proto::{WatchEvent, WatchRequest, WatchResponse, watch_request::Target};
 use epochkv_client::{Refusal, RefusalReason};
+use epochkv_consensus::KeyInterval;
 use epochkv_node::{WatchError, WatchUpdate};
-use epochkv_platform::Role;
 use epochkv_runtime::{CORE_TIMEOUT, NodeWatch};
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -20,6 +20,7 @@ pub type WatchStream = BoxStream<'static, Result<WatchResponse, Status>>;
 struct WatchCall {
     gate: Gate,
     metadata: MetadataMap,
+    keys: KeyInterval,
     watch: NodeWatch,
 }
 
@@ -28,12 +29,14 @@ pub async fn start_watch(
     request: Request<WatchRequest>,
 ) -> Result<WatchStream, Refusal> {
     let (metadata, _, WatchRequest { target, cursor }) = request.into_parts();
-    gate.admit_call(&metadata, Role::Read).await?;
+    let grant = gate.admit_key_call(&metadata).await?;
     // The node keeps these bytes, which must not hold the buffer of the message.
     let target = match target.ok_or_else(|| Refusal::invalid("a watch needs key or prefix"))? {
         Target::Key(key) => WatchTarget::Key(key.to_vec().into()),
         Target::Prefix(prefix) => WatchTarget::Prefix(prefix.to_vec().into()),
     };
+    let keys = target.to_interval();
+    grant.require_interval(&keys)?;
     let cursor = URL_SAFE_NO_PAD.decode(cursor).map_err(|error| {
         Refusal::invalid(format!(
             "the cursor is truncated, altered or no cursor of a watch: {error}"
@@ -45,7 +48,7 @@ pub async fn start_watch(
         cluster_name: gate.context.cluster_name.to_string(),
     };
     let watch = NodeWatch::open(&gate.context.node, request);
-    let call = WatchCall { gate: gate.clone(), metadata, watch };
+    let call = WatchCall { gate: gate.clone(), metadata, keys, watch };
     let responses = futures::stream::try_unfold(call, async |mut call| {
         Ok(Some((call.wait_for_response().await?, call)))
     });
@@ -64,8 +67,8 @@ impl WatchCall {
                 continue;
             };
             let update = result.map_err(|_| Refusal::from_stall())?.map_err(convert_error)?;
-            // A token can be revoked during the call.
-            self.gate.authenticate(&self.metadata)?;
+            // A token can be revoked, or lose a prefix, during the call.
+            self.gate.authenticate(&self.metadata)?.require_interval(&self.keys)?;
             if let Some(response) = encode_update(&update) {
                 return Ok(response);
             }

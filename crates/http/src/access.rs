@@ -22,10 +22,10 @@ impl BearerToken {
 
     /// Returns whether the token is valid, and counts no failure.
     pub fn has_role(&self, authenticator: &Authenticator) -> bool {
-        authenticator.find_role(self.0.as_deref().map(str::as_bytes)).is_ok()
+        authenticator.find_grant(self.0.as_deref().map(str::as_bytes)).is_ok()
     }
 
-    /// Checks that the token has at least the read role.
+    /// Checks that the token has at least the read role, and no prefixes: metrics and views name any key.
     pub fn authorize_read(&self, authenticator: &Authenticator) -> Result<(), AccessError> {
         authenticator.authorize(self.0.as_deref().map(str::as_bytes), Role::Read)
     }
@@ -39,6 +39,9 @@ pub async fn require_read_role(
 ) -> Response {
     let token = BearerToken::from_headers(request.headers());
     if let Err(error) = token.authorize_read(&context.authenticator) {
+        if let AccessError::OutsidePrefixes(_) = error {
+            return (StatusCode::FORBIDDEN, format!("{error}\n")).into_response();
+        }
         // `Basic` makes a browser show its own prompt, which cannot say that a token was wrong. The dashboard has a form.
         let is_dashboard = request.headers().contains_key("x-requested-with");
         let scheme = if is_dashboard { "Bearer" } else { r#"Basic realm="epochkv""# };

@@ -1,7 +1,7 @@
 //! Health checks, Prometheus metrics and the dashboard.
 //!
-//! `/healthz`, `/readyz` and the dashboard's static files need no token. Every other path needs the read role, and none
-//! changes anything.
+//! `/healthz`, `/readyz` and the dashboard's static files need no token. Every other path needs a token without prefixes,
+//! and none changes anything.
 
 mod access;
 mod assets;

@@ -13,5 +13,5 @@ mod time_service;
 
 pub use faults::{FaultInjector, FaultRules};
 pub use interface::{Interface, Limits};
-pub use security::{AccessError, Authenticator, Role};
+pub use security::{AccessError, Authenticator, Grant, Role};
 pub use time_service::TimeService;

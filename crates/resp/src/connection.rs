@@ -306,7 +306,7 @@ impl<'a> Connection<'a> {
 
     /// Admits buffered commands, which count as arriving at `now`, and encodes finished replies.
     fn process_commands(&mut self, now: Instant) {
-        self.session.refresh_role();
+        self.session.refresh_grant();
         if self.pipeline.take_has_failure() {
             self.failed_at = Some(now);
             self.input_delay.record_failure();

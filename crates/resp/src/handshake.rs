@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochkv_frontend::FrontendContext;
-use epochkv_platform::{Authenticator, Role};
+use epochkv_platform::{Authenticator, Grant};
 
 use super::arguments::{CommandError, Keyword, parse_integer_argument, quote_argument};
 use super::catalog::{COMMANDS, Specification};
@@ -50,7 +50,7 @@ pub enum SessionCommand {
 pub struct ClientState {
     pub version: Version,
     /// `None` until the client authenticates, if the node requires tokens.
-    pub role: Option<Role>,
+    pub grant: Option<Grant>,
     id: i64,
     name: Option<Bytes>,
     token: Option<Bytes>,
@@ -69,7 +69,7 @@ impl ClientState {
     pub fn new(id: i64, cluster_id: Option<u64>) -> Self {
         Self {
             version: Version::Resp2,
-            role: None,
+            grant: None,
             id,
             name: None,
             token: None,
@@ -79,10 +79,10 @@ impl ClientState {
         }
     }
 
-    /// Sets `role` to the token's current role.
-    pub fn refresh_role(&mut self, authenticator: &Authenticator) {
-        self.role = authenticator
-            .find_role(self.token.as_deref())
+    /// Sets `grant` to the token's current grant.
+    pub fn refresh_grant(&mut self, authenticator: &Authenticator) {
+        self.grant = authenticator
+            .find_grant(self.token.as_deref())
             .ok()
             .filter(|_| !self.expects_other_cluster);
     }
@@ -139,7 +139,7 @@ impl ClientState {
         let expected = digits.and_then(|digits| str::from_utf8(digits).ok()?.parse::<u64>().ok());
         self.expects_other_cluster = expected.is_some() && expected != self.cluster_id;
         if let Some(expected) = expected.filter(|_| self.expects_other_cluster) {
-            self.role = None;
+            self.grant = None;
             return Err(CommandError::Invalid(format!(
                 "the node is not part of cluster {expected}"
             )));
@@ -157,9 +157,9 @@ impl ClientState {
         token: &Bytes,
         authenticator: &Authenticator,
     ) -> Result<(), CommandError> {
-        let role =
+        let grant =
             authenticator.authenticate(Some(token)).map_err(|_| CommandError::InvalidToken)?;
-        self.role = Some(role);
+        self.grant = Some(grant);
         self.token = authenticator.is_enabled().then(|| token.clone());
         Ok(())
     }
@@ -195,7 +195,7 @@ impl ClientState {
             self.check_user_name(&credentials[..1], authenticator)?;
             self.set_token(token, authenticator)?;
         }
-        self.role.ok_or(CommandError::Unauthenticated)?;
+        self.grant.as_ref().ok_or(CommandError::Unauthenticated)?;
         name.map(|name| self.set_name(name)).transpose()?;
         self.version = version;
         Ok(Reply::Map(vec![

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use epochkv_kv::Operation;
-use epochkv_platform::{AccessError, Role};
+use epochkv_platform::{AccessError, Grant, Role};
 
 use super::ListenerState;
 use super::arguments::{CommandError, Keyword, quote_argument};
@@ -45,18 +45,18 @@ impl<'a> Session<'a> {
     }
 
     /// Looks the token up again, so that a reload of the token file reaches open connections.
-    pub fn refresh_role(&mut self) {
-        self.client.refresh_role(&self.listener_state.context.authenticator);
+    pub fn refresh_grant(&mut self) {
+        self.client.refresh_grant(&self.listener_state.context.authenticator);
     }
 
     /// Returns whether the client has a role.
     pub fn is_authenticated(&self) -> bool {
-        self.client.role.is_some()
+        self.client.grant.is_some()
     }
 
     /// Returns the client's role, if it has authenticated.
-    pub fn find_role(&self) -> Option<epochkv_platform::Role> {
-        self.client.role
+    pub fn find_role(&self) -> Option<Role> {
+        self.client.grant.as_ref().map(Grant::get_role)
     }
 
     /// Returns the protocol version of the replies.
@@ -153,6 +153,8 @@ impl<'a> Session<'a> {
             }
             _ if self.transaction.is_open() => {
                 let command = self.parse_queued_command(specification, arguments)?;
+                let keys = command.operations.iter().map(|operation| &operation.key);
+                self.check_grant(specification.name, |grant| grant.require_keys(keys))?;
                 self.queue_command(command, request_id)
             }
             Handler::Session(command) => self
@@ -161,7 +163,9 @@ impl<'a> Session<'a> {
                 .map(Action::Reply),
             Handler::Script(command) => {
                 if command == ScriptCommand::Manage && is_flush(arguments) {
+                    // All clients of the node share the cache.
                     self.require_role(Role::Write, specification.name)?;
+                    self.check_grant(specification.name, Grant::require_all_keys)?;
                 }
                 match command.parse(arguments, request_id, self.listener_state)? {
                     Action::Submit(task) => self.submit_task(task, specification.name),
@@ -317,8 +321,9 @@ impl<'a> Session<'a> {
         self.submit_task(Task::Transaction(task.into()), name)
     }
 
-    /// Checks the `task` of the command that is called `name` against the node's settings and the limits.
-    fn submit_task(&self, task: Task, name: &str) -> Result<Action, CommandError> {
+    /// Checks the `task` of the command that is called `name` against the token's prefixes, the node's settings and the limits.
+    fn submit_task(&self, task: Task, name: &'static str) -> Result<Action, CommandError> {
+        self.check_grant(name, |grant| task.check_prefixes(grant))?;
         if let Task::Transaction(transaction) = &task {
             transaction.validate_arguments()?;
         }
@@ -352,11 +357,20 @@ impl<'a> Session<'a> {
     }
 
     fn require_role(&self, required: Role, name: &'static str) -> Result<(), CommandError> {
-        let Some(role) = self.client.role else {
-            self.listener_state.context.authenticator.record_failure(AccessError::MissingToken);
+        self.check_grant(name, |grant| grant.require_role(required))
+    }
+
+    /// Applies `check` to the client's grant, for the command that is called `name`.
+    fn check_grant(
+        &self,
+        name: &'static str,
+        check: impl FnOnce(&Grant) -> Result<(), AccessError>,
+    ) -> Result<(), CommandError> {
+        let Some(grant) = &self.client.grant else {
+            self.listener_state.context.authenticator.record_failure(&AccessError::MissingToken);
             return Err(CommandError::Unauthenticated);
         };
-        role.require_role(required).map_err(|error| CommandError::Forbidden(name, error))
+        check(grant).map_err(|error| CommandError::Forbidden(name, error))
     }
 }
 

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochkv_consensus::KeyInterval;
 use epochkv_kv::{
     BatchStep, Command, Operation, Scan, TransactionOperation, WriteResult, format_request_id,
 };
 use epochkv_node::{Refusal, Request, Response};
+use epochkv_platform::{AccessError, Grant};
 
 use super::arguments::CommandError;
 use super::reads::ReadCommand;
@@ -35,6 +37,19 @@ impl Task {
             Self::Transaction(transaction) => &transaction.keys,
             Self::Script(call) => call.get_queue_keys(),
             Self::Scan { .. } => &[],
+        }
+    }
+
+    /// Checks that `grant` covers every key that the task can read or write. A script can use only its declared keys.
+    pub fn check_prefixes(&self, grant: &Grant) -> Result<(), AccessError> {
+        match self {
+            Self::Scan { scan: Scan { start, end, .. }, .. } => {
+                grant.require_interval(&KeyInterval { start: start.clone(), end: end.clone() })
+            }
+            Self::Script(call) => grant.require_keys(&call.keys),
+            Self::Read { .. } | Self::Write { .. } | Self::Transaction(_) => {
+                grant.require_keys(self.get_keys())
+            }
         }
     }
 

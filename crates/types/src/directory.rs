@@ -78,6 +78,19 @@ impl DirectoryDelta {
         self.iter_routes().map(Route::estimate_size).sum::<usize>() >= Self::PAGE_BYTES
     }
 
+    /// Removes every key outside `visible_keys` from the routes' bounds. Each of `visible_keys` keeps its route, and the
+    /// routes still cover all keys.
+    pub fn redact_bounds(&mut self, visible_keys: &crate::KeySet) {
+        self.routes.retain_mut(|Versioned { value: route, .. }| {
+            let KeyInterval { start, end } = &mut route.interval;
+            for bound in std::iter::once(start).chain(end) {
+                *bound = visible_keys.round_bound_down(bound);
+            }
+            route.range == RangeId::CONFIGURATION
+                || route.interval.ends_after(&route.interval.start)
+        });
+    }
+
     /// Iterates over the changed routes.
     pub fn iter_routes(&self) -> impl Iterator<Item = &Route> {
         self.routes.iter().map(|route| &route.value)

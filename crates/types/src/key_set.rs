@@ -20,6 +20,23 @@ impl KeySet {
         self.0.partition_point(|bound| bound[..] <= *key) % 2 == 1
     }
 
+    /// Returns whether the set has every key of `interval`.
+    pub fn contains_interval(&self, interval: &KeyInterval) -> bool {
+        let index = self.0.partition_point(|bound| *bound <= interval.start);
+        let reaches_end = self.0.get(index).is_none_or(|end| !interval.ends_after(end));
+        !interval.ends_after(&interval.start) || (index % 2 == 1 && reaches_end)
+    }
+
+    /// Returns `bound` if it is a key of the set, and otherwise the end of the preceding interval, or the empty key.
+    /// Each key of the set is on the same side of the result as of `bound`.
+    pub fn round_bound_down(&self, bound: &Bytes) -> Bytes {
+        match self.0.partition_point(|own_bound| own_bound <= bound) {
+            0 => Bytes::new(),
+            index if index % 2 == 0 => self.0[index - 1].clone(),
+            _ => bound.clone(),
+        }
+    }
+
     /// Returns the size of the bounds, in bytes.
     pub fn get_size(&self) -> usize {
         self.0.iter().map(Bytes::len).sum()

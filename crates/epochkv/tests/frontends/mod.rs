@@ -5,6 +5,7 @@ mod node;
 mod resp;
 mod resp_expiry;
 mod resp_limits;
+mod resp_prefixes;
 mod resp_resend;
 mod resp_scripts;
 mod resp_shutdown;

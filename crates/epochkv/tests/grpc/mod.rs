@@ -9,6 +9,7 @@ mod quorum_loss;
 mod reconnection;
 mod roles;
 mod scans;
+mod token_prefixes;
 mod transactions;
 mod watches;
 

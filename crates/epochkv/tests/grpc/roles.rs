@@ -12,11 +12,11 @@ use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 use super::assert_refused;
 use crate::common::{create_options, start_cluster_with, wait_until};
 
-async fn start_secure_cluster() -> LocalCluster {
+pub async fn start_secure_cluster() -> LocalCluster {
     start_cluster_with(ClusterOptions { has_tls: true, ..create_options(1) }).await
 }
 
-fn read_token(cluster: &LocalCluster, role: Role) -> String {
+pub fn read_token(cluster: &LocalCluster, role: Role) -> String {
     let path = get_token_path(&cluster.get_layout().get_credentials_directory(), role);
     std::fs::read_to_string(path).unwrap().trim().to_owned()
 }
@@ -24,6 +24,14 @@ fn read_token(cluster: &LocalCluster, role: Role) -> String {
 fn create_role_options(cluster: &LocalCluster, role: Role) -> ClientOptions {
     let token = Some(read_token(cluster, role).into());
     ClientOptions { token, ..cluster.get_client_options(None).unwrap() }
+}
+
+pub async fn connect_channel(options: &ClientOptions) -> Channel {
+    let authority =
+        Certificate::from_pem(std::fs::read(&options.tls.as_ref().unwrap().ca_file).unwrap());
+    let endpoint = Channel::from_shared(format!("https://{}", options.endpoints[0])).unwrap();
+    let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority)).unwrap();
+    endpoint.connect().await.unwrap()
 }
 
 #[track_caller]
@@ -63,10 +71,7 @@ async fn streamed_requests_need_their_role() {
 async fn unary_calls_need_their_role() {
     let cluster = start_secure_cluster().await;
     let options = cluster.get_client_options(None).unwrap();
-    let authority = Certificate::from_pem(std::fs::read(options.tls.unwrap().ca_file).unwrap());
-    let endpoint = Channel::from_shared(format!("https://{}", options.endpoints[0])).unwrap();
-    let endpoint = endpoint.tls_config(ClientTlsConfig::new().ca_certificate(authority)).unwrap();
-    let mut stub = proto::key_value_client::KeyValueClient::new(endpoint.connect().await.unwrap());
+    let mut stub = proto::key_value_client::KeyValueClient::new(connect_channel(&options).await);
     let get = proto::GetRequest { key: "key".into() };
     let put = proto::PutRequest { key: "key".into(), ..Default::default() };
     assert_refused(stub.get(get.clone()).await, Unauthenticated, "token is required");

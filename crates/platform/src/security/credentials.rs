@@ -36,7 +36,7 @@ impl ReloadHistory {
 pub struct Credentials {
     /// `None` without a `[tls]` section.
     pub tls: Option<Tls>,
-    /// Maps tokens to roles.
+    /// Maps tokens to grants.
     pub authenticator: Authenticator,
     /// The outcomes of [`Self::reload`].
     pub reloads: Arc<ReloadHistory>,

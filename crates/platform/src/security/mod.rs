@@ -3,9 +3,11 @@
 mod authority_rotation;
 mod certificates;
 mod credentials;
+mod grant;
 mod peer_verifier;
 mod tls;
 mod token_files;
+mod token_lines;
 mod tokens;
 mod validity;
 
@@ -14,11 +16,12 @@ use std::path::{Path, PathBuf};
 pub use authority_rotation::{revoke_old_authority, rotate_authority};
 pub use certificates::{CA_FILE_NAME, CertificateAuthority};
 pub use credentials::{Credentials, ReloadHistory};
+pub use grant::{AccessError, Grant, Role};
 pub use tls::{PEER_SERVER_NAME, RANGE_PEER_PROTOCOL, Tls, TlsFiles};
 pub use token_files::{
     TOKEN_FILE_NAME, create_token_files, get_token_path, revoke_old_token, rotate_token,
 };
-pub use tokens::{AccessError, Authenticator, Role};
+pub use tokens::Authenticator;
 pub use validity::Expiry;
 
 /// A certificate, key or token file that cannot be used. The message never holds a secret.

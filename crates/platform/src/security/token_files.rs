@@ -27,7 +27,7 @@ pub fn create_token_files(directory: &Path) -> Result<PathBuf, CredentialError> 
     let token_file = directory.join(TOKEN_FILE_NAME);
     if !token_file.exists() {
         let mut lines =
-            "# ROLE TOKEN, one per line. SIGHUP makes a node read it again.\n".to_owned();
+            "# ROLE TOKEN [name=NAME] [prefix=PREFIX]..., one per line. SIGHUP makes a node read it again.\n".to_owned();
         for role in Role::ALL {
             let token = generate_token();
             write_file(&get_token_path(directory, role), &token, SECRET_MODE)?;
@@ -50,8 +50,12 @@ pub fn rotate_token(directory: &Path, role: Role) -> Result<(), CredentialError>
         return Err(CredentialError::new("file", &old_path, reason));
     }
     let token = generate_token();
+    // The new token inherits the name and the prefixes, so that a rotation does not widen its access.
+    let current_line = lines.lines().find(|line| has_token(line, &current_token));
+    let mut words = Vec::from_iter(current_line.unwrap_or_default().split_whitespace().skip(2));
+    words.splice(..0, [role.get_name(), token.trim()]);
     write_file(&old_path, &current_token, SECRET_MODE)?;
-    write_file(&token_file, &format!("{}\n{role} {token}", lines.trim_end()), SECRET_MODE)?;
+    write_file(&token_file, &format!("{}\n{}\n", lines.trim_end(), words.join(" ")), SECRET_MODE)?;
     write_file(&client_path, &token, SECRET_MODE)
 }
 
@@ -65,13 +69,17 @@ pub fn revoke_old_token(directory: &Path, role: Role) -> Result<(), CredentialEr
         return Err(CredentialError::new("file", &old_path, reason));
     };
     let lines = read_file(&token_file)?;
-    let is_kept = |line: &&str| line.split_whitespace().nth(1) != Some(old_token.trim());
+    let is_kept = |line: &&str| !has_token(line, &old_token);
     write_file(
         &token_file,
         &String::from_iter(lines.split_inclusive('\n').filter(is_kept)),
         SECRET_MODE,
     )?;
     fs::remove_file(&old_path).map_err(|error| CredentialError::new("file", &old_path, error))
+}
+
+fn has_token(line: &str, token: &str) -> bool {
+    line.split_whitespace().nth(1) == Some(token.trim())
 }
 
 fn get_old_token_path(directory: &Path, role: Role) -> PathBuf {
@@ -85,4 +93,28 @@ fn generate_token() -> String {
 
 fn read_file(path: &Path) -> Result<String, CredentialError> {
     fs::read_to_string(path).map_err(|error| CredentialError::new("file", path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Authenticator, Grant};
+    use super::*;
+
+    #[test]
+    fn rotation_keeps_the_name_and_the_prefixes() {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        let token_file = create_token_files(directory).unwrap();
+        let read_token =
+            || read_file(&get_token_path(directory, Role::Write)).unwrap().trim().to_owned();
+        let old_token = read_token();
+        fs::write(&token_file, format!("write {old_token} name=shop prefix=shop/")).unwrap();
+        rotate_token(directory, Role::Write).unwrap();
+        revoke_old_token(directory, Role::Write).unwrap();
+        let authenticator = Authenticator::default();
+        authenticator.load_file(&token_file).unwrap();
+        let expected = Grant::new(Role::Write, "shop", &["shop/".into()]);
+        assert_eq!(authenticator.find_grant(Some(read_token().as_bytes())), Ok(expected));
+        assert!(authenticator.find_grant(Some(old_token.as_bytes())).is_err());
+    }
 }

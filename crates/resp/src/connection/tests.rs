@@ -308,7 +308,7 @@ async fn discarded_command_decides_whether_later_commands_execute() {
     let state = create_listener_state(NodeHandle::create_without_core());
     let memory = state.context.node.get_memory_budget().create_account();
     let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
-    connection.session.refresh_role();
+    connection.session.refresh_grant();
     let cases = [
         ("MULTI", false),
         ("EXEC", true),
@@ -344,7 +344,7 @@ async fn transaction_with_a_discarded_command_executes_nothing_and_ends() {
         let commands = ["WATCH w", "MULTI", "SET a 1", "SET b 1", last_command];
         for discarded_index in 0..=commands.len() {
             let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
-            connection.session.refresh_role();
+            connection.session.refresh_grant();
             let mut write_count = 0;
             for (index, command) in commands.iter().enumerate() {
                 connection.input.extend(format!("{command}\r\n").bytes());
@@ -390,7 +390,7 @@ async fn transaction_with_a_discarded_command_does_not_deny_an_earlier_effect() 
     let commands = ["MULTI", "GET a", "UNWATCH", "SET a 1", "ONCE id EXEC"];
     for discarded_index in 0..commands.len() - 1 {
         let mut connection = Connection::new(&state, create_activity(), Some(1), &memory);
-        connection.session.refresh_role();
+        connection.session.refresh_grant();
         let mut action = None;
         for (index, command) in commands.iter().enumerate() {
             connection.input.extend(format!("{command}\r\n").bytes());

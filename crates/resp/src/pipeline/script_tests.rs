@@ -41,7 +41,7 @@ impl<'a> TestClient<'a> {
     /// Sends `lines`, and returns the pipeline's own requests.
     fn send_commands(&mut self, lines: &[&str]) -> Vec<(u64, Request)> {
         let mut session = Session::new(self.state, None);
-        session.refresh_role();
+        session.refresh_grant();
         for line in lines {
             let command: Vec<Bytes> = line.split(' ').map(|word| word.to_owned().into()).collect();
             let Action::Submit(task) = session.handle_command(&command) else { panic!("{line}") };
