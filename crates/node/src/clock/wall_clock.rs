@@ -102,7 +102,20 @@ pub(crate) struct WallClock {
     unsettled_times: Option<Range<u32>>,
     /// Whether those follow a forward jump.
     has_jumped_forward: bool,
+    /// A monotonic time after which a majority of the clocks in the agreed offset were read.
+    pub read_since_us: u64,
     pub expired_times: ExpiredTimes,
+}
+
+/// Returns a monotonic time after which a majority of the current readings were taken. The own clock may have been stopped,
+/// so it counts only if it is the only one.
+fn find_majority_reading_time_us(links: &Links, now_us: u64) -> u64 {
+    let peers =
+        links.iter_clock_peers().filter(|(_, peer)| peer.find_wall_offset_ms(now_us).is_some());
+    let mut times_us = Vec::from_iter(peers.map(|(_, peer)| peer.read_since_us));
+    times_us.sort_unstable();
+    let majority_count = times_us.len().div_ceil(2) + 1;
+    times_us.get(times_us.len().saturating_sub(majority_count)).copied().unwrap_or(now_us)
 }
 
 impl WallClock {
@@ -133,6 +146,7 @@ impl WallClock {
         self.resumed_offset_ms = self.detect_own_pause(links, own_offset_ms);
         self.update_cluster_offset(own_offset_ms, now.monotonic_us);
         if self.agreed_offset_ms.is_some() {
+            self.read_since_us = find_majority_reading_time_us(links, now.monotonic_us);
             self.max_reading_delay_us = links
                 .iter_clock_peers()
                 .filter(|(_, peer)| peer.find_wall_offset_ms(now.monotonic_us).is_some())

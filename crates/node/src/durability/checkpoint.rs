@@ -16,6 +16,7 @@ use crate::format::{LogBacklog, LogRecord};
 use crate::job::{AppendedFile, JobKind, VerifiedFiles, WrittenFiles};
 use crate::memory::CheckpointProgress;
 use crate::range::RangeTable;
+use crate::range::durations::log_measurements;
 use crate::{ClusterVersion, Job};
 
 /// The slowest that snapshots are written, and the longest that one job may take, since other jobs wait behind it.
@@ -197,6 +198,7 @@ impl Checkpointer {
         self.checkpoint = None;
         context.log_metadata();
         ranges.log_losses_for_checkpoint(context);
+        log_measurements(context);
         self.log_files(context);
         context.log.record_truncation(target);
         context.record_checkpoint(target);

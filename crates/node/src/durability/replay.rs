@@ -305,6 +305,11 @@ impl Replay {
                 self.replay_losses(position, discarded, boots);
                 return Ok(());
             }
+            LogRecord::Measurement(record) => {
+                let context = &mut self.node.context;
+                context.durations.replay_record(record, context.get_time_us() / 1000);
+                return Ok(());
+            }
             LogRecord::Checkpoint(_) | LogRecord::CheckpointBoots(_) => return Ok(()),
             LogRecord::Consensus { range, epoch_number, ref record } => {
                 self.commits.add_record(range, epoch_number, record);

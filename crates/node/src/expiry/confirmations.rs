@@ -1,6 +1,6 @@
 //! Asks the members of a range when the duration of a key ends, by [their measurements](crate::clock::durations).
 //!
-//! A minority that has lost its measurements cannot end a key early, and a minority that got the write late cannot extend it.
+//! A minority with wrong measurements cannot end a key early, and a minority that got the write late cannot extend it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -27,7 +27,7 @@ const MAJORITY_TIMEOUT_US: u64 = 5_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
     Expiry,
-    /// This node's measurement outlasts the stored deadline. A restart or a move would lose that evidence.
+    /// This node's measurement outlasts the stored deadline. Backups and the reported remaining time use only the deadline.
     Correction,
 }
 
@@ -87,11 +87,16 @@ pub(super) fn find_current_state(
 }
 
 /// Returns for how long this node's measurement of a key with the `state` of `entry` still runs.
-fn get_remaining_ms(entry: &ExpiringKey, state: &ReadResult, context: &NodeContext) -> u64 {
+fn find_remaining_ms(
+    entry: &ExpiringKey,
+    state: &ReadResult,
+    context: &NodeContext,
+) -> Option<u64> {
     let hold = Hold::from_state(state);
     let hold_id = hold.as_ref().map(|(hold, _)| &hold.hold_id[..]);
-    let end_ms = context.durations.find_end_ms(&entry.key, hold_id, entry.deadline_ms);
-    end_ms.unwrap_or(0).saturating_sub(context.get_time_us() / 1000)
+    let now_us = context.get_time_us();
+    let times_ms = (now_us / 1000, context.get_wall_clock().get_trusted_ms(now_us));
+    context.durations.find_remaining_ms(&entry.key, hold_id, entry.deadline_ms, times_ms)
 }
 
 /// Returns the Unix time, unless the clocks disagree or have just jumped. A correction would make such an error permanent.
@@ -195,8 +200,9 @@ impl Confirmations {
             let mut decision = None;
             if let Some((state, range)) = state.zip(ranges.find(candidate.range)) {
                 let members = &range.data.nodes;
-                let remaining_ms = get_remaining_ms(&candidate.entry, &state, context);
-                candidate.record_answer(own_id, remaining_ms, now_us);
+                if let Some(remaining_ms) = find_remaining_ms(&candidate.entry, &state, context) {
+                    candidate.record_answer(own_id, remaining_ms, now_us);
+                }
                 if candidate.next_query_us <= now_us {
                     candidate.next_query_us = now_us + QUERY_INTERVAL_US;
                     self.visits.push(Reverse((candidate.next_query_us, token)));
@@ -274,7 +280,7 @@ impl Confirmations {
                 let find_answer = |DurationQuery { token, range, key, deadline_ms }| {
                     let entry = ExpiringKey { deadline_ms, key };
                     let state = find_current_state(range, &entry, views, ranges)?;
-                    Some((token, get_remaining_ms(&entry, &state, context)))
+                    Some((token, find_remaining_ms(&entry, &state, context)?))
                 };
                 let remaining_ms = queries.into_iter().filter_map(find_answer).collect();
                 let message = DurationMessage::Answers { boot, remaining_ms };

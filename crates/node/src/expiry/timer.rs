@@ -21,6 +21,7 @@ use super::pacing::HoldPacing;
 use crate::clock::durations::MAX_EARLY_KEY_COUNT;
 use crate::context::NodeContext;
 use crate::range::RangeTable;
+use crate::range::durations::compare_measurements;
 use crate::requests::{Caller, InternalResponse};
 use crate::transactions::{NodeParts, Views};
 use crate::{Request, Response};
@@ -83,10 +84,8 @@ impl ExpiryTimer {
     }
 
     pub fn start_due_expiries(&mut self, views: &Views, parts: &mut NodeParts) {
-        let (now_us, wall_ms) = (parts.context.get_time_us(), parts.context.get_wall_ms());
-        if let Some(unix_ms) = parts.context.get_wall_clock().find_undelayed_ms(wall_ms, now_us) {
-            parts.context.durations.remove_finished_measurements(now_us / 1000, unix_ms);
-        }
+        let now_us = parts.context.get_time_us();
+        compare_measurements(parts.context);
         while self.corrections.len() + self.confirmations.count_keys(Purpose::Correction)
             < MAX_CORRECTION_COUNT
             && let Some(key) = parts.context.durations.take_early_key()

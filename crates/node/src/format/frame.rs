@@ -296,6 +296,8 @@ pub(crate) enum StreamItem {
     CaughtUp,
     /// The donor cannot serve the stream.
     End,
+    /// Precedes the snapshot, and has measured durations of the range's keys.
+    Measurements(Vec<(super::MeasurementId, super::MeasurementEnd)>),
 }
 
 /// One boot's sequence of proposals to one set of nodes.

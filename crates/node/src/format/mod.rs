@@ -6,6 +6,7 @@
 mod compact;
 mod compression;
 mod frame;
+mod measurement;
 mod record;
 #[cfg(test)]
 mod recorded_formats;
@@ -20,6 +21,7 @@ pub(crate) use self::compact::{CompactDecoder, CompactEncoder, HEAD_SIZE};
 pub(crate) use self::compression::{compress_body, decompress_body};
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
+pub(crate) use self::measurement::{MeasurementEnd, MeasurementId, MeasurementRecord};
 pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};
 pub(crate) use self::relay::{Envelope, RelayPath, RelayedMessage};
 pub(crate) use self::snapshot::*;

@@ -10,6 +10,7 @@ use epochkv_control::{ClusterVersion, Directory, Extension};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::measurement::MeasurementRecord;
 use super::snapshot::SnapshotPart;
 use crate::clock::stamp_history::StampHistory;
 
@@ -167,6 +168,7 @@ pub(crate) enum LogRecord<R = Record> {
     /// Follows a checkpoint record, and has the boot that wrote each of its files. A position alone does not identify a
     /// file, because positions repeat after a rollback.
     CheckpointBoots(Vec<(RangeId, BootId)>),
+    Measurement(MeasurementRecord),
 }
 
 /// One chunk of a snapshot file.

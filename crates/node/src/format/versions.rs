@@ -123,6 +123,7 @@ impl VersionedContent for StreamItem {
             Self::Record(_, record) => record.get_min_version(),
             Self::Close(_, closing) => closing.get_min_version(),
             Self::SnapshotEnd | Self::CaughtUp | Self::End => V1,
+            Self::Measurements(_) => ClusterVersion::V5,
         }
     }
 }
@@ -152,6 +153,7 @@ impl<R: VersionedContent> VersionedContent for LogRecord<R> {
             // Only damage causes it, after which the first release would erase the directory. It refuses this record.
             Self::LostReplicas { .. } => V1,
             Self::CheckpointBoots(_) => ClusterVersion::V4,
+            Self::Measurement(_) => ClusterVersion::V5,
         }
     }
 }

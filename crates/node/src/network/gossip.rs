@@ -223,6 +223,7 @@ impl Links {
         let was_asking = peer.is_asking_for_time(now_us);
         if wall_offset_ms == Some(offset_ms) {
             peer.record_remote_offset(gossip.wall_ms);
+            peer.read_since_us = peer.link_state.echo_us;
         }
         (peer.gossip, peer.wall_offset_ms) = (gossip, wall_offset_ms);
         if !was_asking && peer.is_asking_for_time(now_us) {

@@ -6,7 +6,7 @@ mod coordinator;
 mod copies;
 mod cutover;
 mod distant_backoff;
-mod durations;
+pub(crate) mod durations;
 mod followers;
 mod full_members;
 mod horizon;

@@ -11,6 +11,7 @@ use crate::background_budget::scale_by_delay;
 use crate::context::NodeContext;
 use crate::format::{HeldState, LogBacklog, PeerMessage, SnapshotParts, StreamItem};
 use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
+use crate::range::durations::MeasurementExport;
 use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item};
 
 /// The least that a part is charged, because the follower must log and install even an empty range.
@@ -41,6 +42,8 @@ struct QueuedSnapshot {
     request: FollowRequest,
     /// Taken when its turn comes, so that no records accumulate before.
     parts: Option<SnapshotParts>,
+    /// From the start of the export until the first part.
+    measurements: Option<MeasurementExport>,
     min_part_cost_bytes: i64,
 }
 
@@ -159,6 +162,7 @@ impl Donor {
                 let snapshot = QueuedSnapshot {
                     request,
                     parts: None,
+                    measurements: None,
                     min_part_cost_bytes: MIN_PART_COST_BYTES,
                 };
                 queue.snapshots.insert(self.request_count, snapshot);
@@ -253,6 +257,13 @@ impl QueuedSnapshot {
             send_item(node, id, stream_id, StreamItem::End, context);
             return None;
         };
+        if let Some(item) = self.measurements.as_mut().and_then(|export| export.take_item(context))
+        {
+            return Some(
+                send_item(node, id, stream_id, StreamItem::Measurements(item), context) as i64
+            );
+        }
+        self.measurements = None;
         if let Some(part) = parts.next() {
             let part_bytes = send_item(node, id, stream_id, StreamItem::Snapshot(part), context);
             stream.snapshot_bytes += part_bytes;
@@ -279,6 +290,7 @@ impl QueuedSnapshot {
             self.min_part_cost_bytes =
                 data_bytes.clamp(MIN_PART_COST_BYTES, MIN_DELTA_PART_COST_BYTES);
         }
+        self.measurements = Some(MeasurementExport::new(range.data.interval.clone()));
         self.parts = Some(range.export_snapshot(SnapshotTarget::Follower { since_s }));
         range.data.volatile.streams.push(OutgoingStream {
             node: self.request.node,

@@ -126,6 +126,9 @@ impl IncomingStream {
         context: &mut NodeContext,
     ) -> Result<Option<StreamEvent>, StreamEnd> {
         if let Phase::Probing { image_bytes } = &mut self.phase {
+            if let StreamItem::Measurements(_) = item {
+                return Ok(None);
+            }
             if let StreamItem::Snapshot(part) = &item {
                 *image_bytes += compute_part_bytes(part);
                 if has_image_space(id, ranges, 0, *image_bytes + margin_bytes, context) {
@@ -160,6 +163,10 @@ impl IncomingStream {
                 Ok(Some(StreamEvent::CaughtUp))
             }
             StreamItem::End => Err(StreamEnd::Obsolete),
+            StreamItem::Measurements(measurements) => {
+                crate::range::durations::import_measurements(measurements, context);
+                Ok(None)
+            }
         }
     }
 

@@ -64,8 +64,12 @@ fn poll_key(key: &'static str, times_ms: Range<u64>) -> Script {
     times_ms.flat_map(|time_ms| send_request(time_ms + 1, 5, Request::Get(key.into()))).collect()
 }
 
-/// Runs `parts` after the creation of two legs.
 fn run_script(protocol: PinnedProtocol, parts: &[Script]) -> RunReport {
+    run_passing_scenario(create_leg_scenario(protocol, parts))
+}
+
+/// Returns a scenario that runs `parts` after the creation of two legs.
+fn create_leg_scenario(protocol: PinnedProtocol, parts: &[Script]) -> Scenario {
     let add_capacity = Operation::Add { delta: CAPACITY, min: None, max: None, if_present: false };
     let preparation = [
         send_command(START_MS, 5, create_split("leg")),
@@ -74,7 +78,7 @@ fn run_script(protocol: PinnedProtocol, parts: &[Script]) -> RunReport {
     ];
     let scenario = create_idle_scenario(protocol, &[preparation.concat(), parts.concat()]);
     // The simulator's own reads then recognize a hold.
-    run_passing_scenario(Scenario { transactions: vec![TransactionKind::Hold], ..scenario })
+    Scenario { transactions: vec![TransactionKind::Hold], ..scenario }
 }
 
 /// Returns the answered reads, each with the time of its answer.
@@ -543,9 +547,8 @@ fn corrected_deadline_keeps_the_version_and_outlasts_restarts() {
     }
 }
 
-/// A known issue: a majority loses its measurements before one of them is compared, so the hold expires 8 s early.
+/// A majority restarts before it has compared its measurements.
 #[test]
-#[should_panic(expected = "UnexplainedVersion")]
 fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_at_once() {
     let script = [
         pause_machine(8_000),
@@ -558,6 +561,35 @@ fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_at_once() {
         Some(CAPACITY),
         RESUME_MS + 30_000..RESUME_MS + 32_000,
     );
+}
+
+#[test]
+fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_after_a_checkpoint() {
+    let script = [
+        pause_machine(8_000),
+        create_hold(RESUME_MS + 1, 0, 30_000),
+        inject_fault(RESUME_MS + 1_500, &[1, 2, 3], NodeFault::Kill, 300),
+        poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000),
+    ];
+    let mut scenario = create_leg_scenario(LEADER, &script);
+    scenario.settings.max_log_bytes = 1_000;
+    let report = run_passing_scenario(scenario);
+    assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
+}
+
+/// The paused node and two emptied ones get the hold in copies, before any replica has compared its measurement.
+#[test]
+fn stop_of_both_clocks_shortens_no_hold_although_a_majority_copies_it() {
+    for protocol in PROTOCOLS {
+        let script = [
+            pause_machine(8_000),
+            create_hold(RESUME_MS + 1, 0, 30_000),
+            inject_fault(RESUME_MS + 1_500, &[1, 2], NodeFault::Wipe, 100),
+            poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000),
+        ];
+        let report = run_script(protocol, &script);
+        assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
+    }
 }
 
 #[test]
