@@ -29,6 +29,8 @@ const COMPARISON_INTERVAL_MS: u64 = 100;
 const MAX_MEMORY_BYTES: usize = 64 << 20;
 /// The memory of a measurement besides its key.
 const MEASUREMENT_BYTES: usize = 384;
+/// The same for its log record.
+const RECORD_BYTES: usize = 48;
 /// It exceeds the deadlines that a resumed node sets until it has new readings.
 pub(crate) const MAX_EARLY_KEY_COUNT: usize = 1 << 16;
 
@@ -221,6 +223,11 @@ impl Durations {
         kept.chain(uncompared).filter_map(move |(number, id)| {
             Some(self.measurements.get(id)?.create_record(number, id, monotonic_ms))
         })
+    }
+
+    /// Returns about the size of [`Self::iter_records`].
+    pub fn estimate_record_bytes(&self) -> u64 {
+        (self.memory_bytes - self.measurements.len() * (MEASUREMENT_BYTES - RECORD_BYTES)) as u64
     }
 
     /// Iterates over the measurements from `start` on, as a copy gets them.

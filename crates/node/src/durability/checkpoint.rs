@@ -153,8 +153,10 @@ impl Checkpointer {
                 (bytes_per_s as u64).max(self.snapshot_bytes_per_s / 10 * 9);
             self.rate_sample = (now_us, total_bytes);
         }
-        let (log_bytes, excess_bytes) =
-            (context.log.get_retained_bytes(), self.obsolete.get_excess_bytes());
+        // A checkpoint logs the measurements again, so it frees only the rest.
+        let log_bytes = (context.log.get_retained_bytes())
+            .saturating_sub(context.durations.estimate_record_bytes());
+        let excess_bytes = self.obsolete.get_excess_bytes();
         if self.checkpoint.is_none()
             && self.trigger.take_due_checkpoint(log_bytes, excess_bytes, context.get_own_id())
         {
