@@ -20,6 +20,11 @@ impl Store {
         self.queues.find_last_number(key)
     }
 
+    /// Returns whether the entry `number` of `key` has not been drained yet.
+    pub fn is_entry_queued(&self, key: &[u8], number: EntryNumber) -> bool {
+        self.queues.find_value(key, number).is_some()
+    }
+
     /// Returns whether a queued command of `key` has `request_id`. [`Self::find_result`] does not see its result.
     pub fn is_id_queued(&self, key: &[u8], request_id: &Bytes) -> bool {
         let mut id = Vec::new();

@@ -14,7 +14,6 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use epochkv_kv::Deadline;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::format::{MeasurementEnd, MeasurementId, MeasurementRecord};
 
@@ -72,10 +71,6 @@ pub(crate) struct Durations {
 }
 
 impl MeasurementId {
-    pub fn new(key: Bytes, extended_hold_id: Option<&[u8]>, deadline_ms: u64) -> Self {
-        Self { key, extended_hold_hash: extended_hold_id.map(xxh3_64), deadline_ms }
-    }
-
     fn get_memory_bytes(&self) -> usize {
         MEASUREMENT_BYTES + self.key.len()
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// The IDs of a range's keys are adjacent.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -11,6 +12,12 @@ pub(crate) struct MeasurementId {
     pub extended_hold_hash: Option<u64>,
     /// The Unix time of the command's deadline.
     pub deadline_ms: u64,
+}
+
+impl MeasurementId {
+    pub fn new(key: Bytes, extended_hold_id: Option<&[u8]>, deadline_ms: u64) -> Self {
+        Self { key, extended_hold_hash: extended_hold_id.map(xxh3_64), deadline_ms }
+    }
 }
 
 /// When a duration has certainly elapsed.

@@ -63,6 +63,8 @@ pub(crate) enum FeedItem {
     Purged(RangeId),
     /// The position is later than the range's horizon.
     Unreached(RangeId),
+    /// The earlier items have every state that `keys` had at the subscription, or a later one.
+    CaughtUp { keys: KeyInterval },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -98,9 +100,10 @@ impl FeedItem {
     pub fn get_size(&self) -> usize {
         let content_size = match self {
             Self::Changes { changes, .. } => changes.len(),
-            Self::Started { keys, .. } | Self::Progress { keys, .. } | Self::Ended { keys, .. } => {
-                keys.start.len() + keys.end.as_ref().map_or(0, Bytes::len)
-            }
+            Self::Started { keys, .. }
+            | Self::Progress { keys, .. }
+            | Self::Ended { keys, .. }
+            | Self::CaughtUp { keys } => keys.start.len() + keys.end.as_ref().map_or(0, Bytes::len),
             Self::Purged(_) | Self::Unreached(_) => 0,
         };
         size_of::<(FeedId, Self)>() + content_size

@@ -14,6 +14,8 @@ pub(super) type KeyStates = BTreeMap<Bytes, (u64, Option<Bytes>)>;
 pub struct Mirror {
     pub(super) states: KeyStates,
     pub(super) cursor: Option<Bytes>,
+    /// The count of present keys when its latest call caught up.
+    pub caught_up_key_count: Option<usize>,
 }
 
 impl Mirror {

@@ -292,6 +292,7 @@ impl Simulation {
         (mirror.cursor, call.is_polling) = (update.cursor.clone(), false);
         if !std::mem::replace(&mut call.is_caught_up, update.is_caught_up) && update.is_caught_up {
             self.counters.add_count("sim_watch_caught_up", 1);
+            mirror.caught_up_key_count = Some(mirror.get_key_count());
             let is_never_deleted = |key: &Bytes| workload.is_written_once(key);
             mirror.check_coverage(&keys, &call.earlier_states, is_never_deleted)?;
         }

@@ -245,8 +245,8 @@ fn watch_follows_a_move_and_the_loss_of_its_sources_region() {
     }
 }
 
-#[test]
-fn progress_does_not_pass_a_transaction_that_has_not_drained() {
+/// Writes `a/1` and `a/3`, in two ranges, in a transaction at 4 s that does not drain for several seconds.
+fn send_undrained_transaction() -> Script {
     let create_operation = |key: &'static str| TransactionOperation {
         key: key.into(),
         operation: create_put(1),
@@ -255,12 +255,38 @@ fn progress_does_not_pass_a_transaction_that_has_not_drained() {
     let operations = ["a/1", "a/3"].map(create_operation).into();
     let transaction =
         Transaction { request_id: "booking".into(), operations, returns_values: false };
-    let script = [
+    [
         send_command(START_MS, 1, create_split("a/2")),
         (1..=5)
             .flat_map(|node| create_script(3_900, Action::PauseDraining(NodeId(node))))
             .collect(),
         create_script(4_000, Action::SendOnce(NodeId(2), Request::Transaction(transaction))),
+    ]
+    .concat()
+}
+
+#[test]
+fn watch_catches_up_only_with_an_acknowledged_transaction() {
+    for has_split in [false, true] {
+        let script = [
+            send_undrained_transaction(),
+            send_write(3_000, "a/4", create_put(1)),
+            if has_split { send_command(7_500, 1, create_split("a/25")) } else { Vec::new() },
+            script_watcher([
+                (6_000, Create("a/")),
+                (6_000, Connect(NodeId(1))),
+                (7_000, Check(|keys| keys.get_key_count() == 1)),
+                (21_000, Check(|keys| keys.caught_up_key_count == Some(3))),
+            ]),
+        ];
+        run_script(LEADER, &script);
+    }
+}
+
+#[test]
+fn progress_does_not_pass_a_transaction_that_has_not_drained() {
+    let script = [
+        send_undrained_transaction(),
         start_watcher(
             "a/",
             1,

@@ -35,8 +35,7 @@ enum Stage {
     #[default]
     Requested,
     Started,
-    /// The source has scanned the keys.
-    Live,
+    CaughtUp,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -221,7 +220,7 @@ impl Watch {
         }
         self.next_heartbeat_us = now_us + HEARTBEAT_INTERVAL_US;
         let cursor = self.cursor.as_ref().map(|cursor| cursor.bytes.clone());
-        Ok(Some(WatchUpdate { chunks, cursor, is_caught_up: self.stage == Stage::Live }))
+        Ok(Some(WatchUpdate { chunks, cursor, is_caught_up: self.stage == Stage::CaughtUp }))
     }
 
     fn advance_stage(&mut self) -> bool {
@@ -266,8 +265,11 @@ impl Watch {
                     // The position of an earlier source stays true.
                     let since_s = segment.position.map_or(since_s, |old| old.since_s.max(since_s));
                     segment.position = Some(WatchPosition { since_s, needs_listing: false });
-                    segment.stage = Stage::Live;
+                    segment.stage = segment.stage.max(Stage::Started);
                 });
+            }
+            FeedItem::CaughtUp { keys } => {
+                self.segments.update_keys(&keys, |segment| segment.stage = Stage::CaughtUp);
             }
             FeedItem::Ended { keys, route } => {
                 context.count_event("watch_subscription_ended");

@@ -6,6 +6,7 @@
 
 mod prefix_index;
 mod progress;
+mod queued_writes;
 mod scans;
 mod sessions;
 
@@ -18,6 +19,7 @@ use slab::Slab;
 
 use self::prefix_index::PrefixIndex;
 use self::progress::{RangeProgress, find_watched_store};
+use self::queued_writes::QueueEnds;
 use self::scans::Scan;
 use self::sessions::SourceSessions;
 use super::segments::{find_remainder, intersect_intervals};
@@ -88,6 +90,8 @@ pub(super) struct Source {
     sessions: SourceSessions,
     feeds: FxHashMap<FeedKey, Feed>,
     subscriptions: Slab<Subscription>,
+    /// For each confirmed subscription that has not caught up, the queues of its keys at the confirmation.
+    awaited_ends: BTreeMap<usize, QueueEnds>,
     ranges: BTreeMap<RangeId, WatchedRange>,
     /// The ranges with subscriptions for which no read has started.
     unread_ranges: BTreeSet<RangeId>,
@@ -223,6 +227,7 @@ impl Source {
 
     fn remove_subscription(&mut self, id: usize, ranges: &mut RangeTable) -> Subscription {
         let subscription = self.subscriptions.remove(id);
+        self.awaited_ends.remove(&id);
         let feed = self.feeds.get_mut(&subscription.feed).expect("a subscription has a feed");
         feed.subscription_ids.remove(&id);
         if let Stage::Scanning(scan) = &subscription.stage {
@@ -282,8 +287,10 @@ impl Source {
         ranges: &mut RangeTable,
     ) {
         let ids = self.list_subscription_ids(id).into_iter();
-        let subscriptions = Vec::from_iter(ids.map(|id| self.remove_subscription(id, ranges)));
-        for Subscription { feed, target, keys, live_keys, .. } in subscriptions {
+        let subscriptions = Vec::from_iter(
+            ids.map(|id| (self.awaited_ends.remove(&id), self.remove_subscription(id, ranges))),
+        );
+        for (awaited_ends, Subscription { feed, target, keys, live_keys, .. }) in subscriptions {
             let mut remainder = Some(keys);
             // A part that is missing here has arrived as a snapshot. The keys from there on get new subscriptions.
             while let Some(keys) = &remainder
@@ -296,6 +303,7 @@ impl Source {
             {
                 remainder = find_remainder(keys, part_keys.end.clone());
                 let (target, live_keys) = (target.clone(), Some(part_keys.clone()));
+                let part_ends = awaited_ends.as_ref().map(|ends| ends.select_keys(&part_keys));
                 let subscription = Subscription {
                     feed,
                     range,
@@ -304,7 +312,8 @@ impl Source {
                     stage: Stage::Live,
                     live_keys,
                 };
-                self.insert_subscription(subscription, ranges);
+                let id = self.insert_subscription(subscription, ranges);
+                self.awaited_ends.extend(part_ends.map(|ends| (id, ends)));
             }
             remainder.into_iter().for_each(|keys| self.report_end(feed, keys, ranges));
         }
@@ -405,9 +414,15 @@ impl Source {
                 stage => matches!(stage, Some(Stage::Confirming { .. })),
             }
         });
+        let store = find_watched_store(range, ranges).map(|(_, store)| store);
+        let queue_ends = store.map(QueueEnds::from_store).unwrap_or_default();
         for (id, position) in confirmed {
             match response {
-                Response::Copy(_) => self.start_scan(id, position, ranges),
+                Response::Copy(_) => {
+                    self.awaited_ends
+                        .insert(id, queue_ends.select_keys(&self.subscriptions[id].keys));
+                    self.start_scan(id, position, ranges);
+                }
                 _ => self.end_subscription(id, ranges),
             }
         }

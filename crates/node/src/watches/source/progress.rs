@@ -132,6 +132,9 @@ impl Source {
             }
         }
         ended_ranges.into_iter().for_each(|id| self.end_range(id, ranges));
+        for id in Vec::from_iter(self.awaited_ends.keys().copied()) {
+            self.report_catch_up(id, ranges);
+        }
         for (coordinator, ids) in requests {
             let path = context.create_relay_path(coordinator);
             transport.send_content(path, WatchContent::RequestHorizons(ids), context);

@@ -162,6 +162,7 @@ impl Source {
             None => {
                 feed.scans.remove(&(scan.since_s, subscription.keys.start.clone(), id));
                 subscription.stage = Stage::Live;
+                self.report_catch_up(id, ranges);
             }
         }
     }
