@@ -3,5 +3,6 @@
 mod acceptor_copy;
 mod burst_memory;
 mod interactions;
+mod offline_closing;
 mod partial_component;
 mod unverified_reports;

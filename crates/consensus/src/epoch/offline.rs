@@ -3,6 +3,8 @@
 //! No member runs, so the closing needs no ballot. It follows the rules of a switch: the closing that a quorum may have
 //! chosen is adopted, and otherwise the closing rule computes one from the reports.
 
+use rustc_hash::FxHashMap;
+
 use crate::{
     Closing, DiskTrust, Entry, Epoch, EpochLog, Frontier, InstanceId, MemberIndex, MemberSet,
     ProtocolKind, Record, Report, Status,
@@ -33,13 +35,22 @@ impl Closing {
     /// Returns a closing that carries every instance of `log`, for an epoch without a quorum of reports.
     ///
     /// In dependency order an instance gets the dependencies that `log` or one of `other_logs` has as decided, and
-    /// otherwise its initial ones. It may have been committed with others.
+    /// otherwise its initial ones. It may have been committed with others. An undecided instance also follows those of its
+    /// key that any log has executed, so that the closing continues the history of each log.
     pub fn from_all_instances(log: &EpochLog, other_logs: &[&EpochLog]) -> Self {
+        let is_executed = |id| other_logs.iter().chain([&log]).any(|log| log.is_executed(id));
+        let mut executed_by_key = FxHashMap::<u64, Frontier>::default();
+        for (id, entry) in log.iter_entries().filter(|&(id, _)| is_executed(id)) {
+            executed_by_key.entry(entry.instance.proposal.key_hash).or_default()[id.lane] =
+                id.index;
+        }
         let carry_instance = |(id, entry): (InstanceId, &Entry)| {
             let copies = other_logs.iter().filter_map(|other| other.find_entry(id));
             let decided =
                 copies.chain([entry]).find_map(|entry| entry.status.get_decided_dependencies());
-            (id, decided.unwrap_or_else(|| entry.instance.get_initial_dependencies()))
+            let executed = executed_by_key.get(&entry.instance.proposal.key_hash);
+            let predecessors = executed.copied().filter(|_| !is_executed(id)).unwrap_or_default();
+            (id, decided.unwrap_or(entry.instance.get_initial_dependencies().join(predecessors)))
         };
         let carried = (log.get_epoch().protocol == ProtocolKind::Dependency)
             .then(|| log.iter_entries().map(carry_instance).collect());
