@@ -325,11 +325,15 @@ impl Node {
         for &request_number in range.replica.list_closing_reads().iter().chain(copies) {
             answer_read(range, request_number, Release::AfterSync, &mut self.requests, context);
         }
+        let unheard_members = range.list_unheard_members(boot);
         let is_watched_split = range.data.volatile.is_watched && closing.successors.len() > 1;
         let is_new = |epoch: &&Epoch| epoch.range == id || self.ranges.find(epoch.range).is_none();
         let opened: Vec<_> =
             closing.successors.iter().filter(is_new).map(|epoch| epoch.range).collect();
         let log = self.ranges.open_successors(id, &closing, trust, context);
+        for range in opened.iter().filter_map(|&id| self.ranges.find(id)) {
+            range.announce_epoch_to(&unheard_members, context);
+        }
         if is_watched_split {
             self.watches.handle_split(id, &opened, &mut self.ranges, context);
         }

@@ -3,7 +3,7 @@
 //! Any member may do either, and safety never depends on which one does. To avoid competing ballots, the members wait
 //! in the order of their rank, and none acts unless a majority that all reach each other would answer: the pre-vote.
 
-use epochkv_consensus::{Cause, Epoch, MemberIndex, MemberSet};
+use epochkv_consensus::{BootId, Cause, Epoch, Member, MemberIndex, MemberSet};
 use epochkv_control::Change;
 
 use super::Range;
@@ -314,6 +314,29 @@ impl Range {
             }
         }
         self.data.supervision.query_count += query_count;
+    }
+
+    /// Returns the other named members whose `Opened` has not arrived, if the epoch names this node's `boot`.
+    pub fn list_unheard_members(&self, boot: BootId) -> Vec<Member> {
+        let epoch = self.get_epoch();
+        let own_index = self.replica.get_own_index();
+        if own_index.is_none_or(|index| epoch.get_member(index).boot != Some(boot)) {
+            return Vec::new();
+        }
+        let unheard = self.data.named_members.subtract(self.data.supervision.opened_or_reset);
+        let others = unheard.iter().filter(|&index| Some(index) != own_index);
+        others.map(|index| epoch.members[usize::from(index)]).collect()
+    }
+
+    /// Describes the epoch to those of `members` that it names, so that one without its predecessor starts a catch-up.
+    ///
+    /// Each epoch restarts the grace period of its opening and the timer of [`Self::query_holders`]. So a series of shorter
+    /// epochs would name such a member again and again, and never tell it.
+    pub fn announce_epoch_to(&self, members: &[Member], context: &mut NodeContext) {
+        for member in members.iter().filter(|member| self.get_epoch().members.contains(member)) {
+            context.count_event("epoch_announced_to_unheard_member");
+            context.links.send_message(member.node, &self.describe_holding());
+        }
     }
 
     /// Makes a replica that is no member, such as one that was moved away, tell the members that it holds their state.

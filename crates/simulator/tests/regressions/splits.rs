@@ -186,3 +186,24 @@ fn node_that_cannot_execute_a_split_stays_within_its_bound_while_it_copies_the_p
     scenario.settings.transfer_bytes_per_s = 600_000;
     assert_passes(scenario);
 }
+
+/// Node 5 removes the parent for the directory before the leader's closing arrives. The parts name it, and none of their
+/// epochs lasts as long as the grace period of an opening.
+#[test]
+fn named_member_that_missed_a_split_copies_the_parts_between_frequent_switches() {
+    let protocol = PinnedProtocol::MultiPaxos { leader_region: Some("region-1".into()) };
+    let count_removals = |cut_ms| {
+        let times_ms = (6_200..15_000).step_by(1_000);
+        let script = [
+            send_command(5_000, 1, create_split("key-00")),
+            cut_links(cut_ms, &[2], &[5], 400),
+            times_ms.flat_map(|time_ms| send_command(time_ms, 1, ConfigCommand::Verify)).collect(),
+            create_script(
+                14_900,
+                Action::CheckStatus(NodeId(5), |status| status.voting_replica_count == 3),
+            ),
+        ];
+        assert_passes(create_idle_scenario(protocol.clone(), &script)).get_count("replica_removed")
+    };
+    assert_ne!((5_160..5_320).step_by(20).map(count_removals).sum::<u64>(), 0);
+}
