@@ -4,7 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{NodeId, RangeId};
+use epochkv_control::Change;
 use epochkv_node::OutgoingFrame;
 
 use crate::process::Process;
@@ -20,6 +21,8 @@ pub(crate) struct Dials {
     links: BTreeSet<(NodeId, NodeId)>,
     /// Each node's directory version, and when it last changed or the node had only its seeds to dial.
     changes: BTreeMap<NodeId, (u64, u64)>,
+    /// The ranges and the nodes of the moves that the configuration log has planned. A closing may have to query those.
+    move_targets: BTreeSet<(RangeId, NodeId)>,
     /// The time, the sender and the receiver of each first frame for which the sender's state had no reason.
     unexplained: Vec<(u64, NodeId, NodeId)>,
 }
@@ -30,6 +33,14 @@ impl Simulation {
         let (machine, now_us) = (&self.machines[index], self.get_time_us());
         let Some(Process { node, .. }) = &machine.process else { return };
         let (sender, dials) = (machine.config.info.id, &mut self.dials);
+        // A plan reaches another node only in a frame, so this sees it before any sender can act on it.
+        for (planned, _) in
+            node.find_configuration_state().iter().flat_map(|state| state.iter_planned_changes())
+        {
+            if let Change::Move { nodes } = &planned.change {
+                dials.move_targets.extend(nodes.iter().map(|&target| (planned.range, target)));
+            }
+        }
         let version = node.get_directory().get_version();
         let change = dials.changes.entry(sender).or_default();
         if change.0 != version || !node.has_responsive_neighbor() {
@@ -39,7 +50,10 @@ impl Simulation {
         for &OutgoingFrame { node: receiver, .. } in frames {
             if dials.links.insert((sender, receiver)) {
                 dials.links.insert((receiver, sender));
-                match (node.may_dial(receiver), is_settled) {
+                let is_move_target = |range| dials.move_targets.contains(&(range, receiver));
+                let has_reason = node.may_dial(receiver)
+                    || node.list_range_ids().into_iter().any(is_move_target);
+                match (has_reason, is_settled) {
                     (true, _) => {}
                     (false, true) => dials.unexplained.push((now_us, sender, receiver)),
                     (false, false) => self.counters.add_count("sim_exempt_link", 1),

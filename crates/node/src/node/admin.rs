@@ -277,15 +277,11 @@ impl Node {
     }
 
     /// Returns whether the placement gives this node a reason to open a link to `node`. No request, timeout or failure
-    /// may open another one, which the simulator checks.
+    /// may open another one, except a closing's query of the target of a planned move. The simulator checks that.
     pub fn may_dial(&self, node: NodeId) -> bool {
         let context = &self.context;
         context.get_overlay().permits_link(node)
             || self.ranges.iter().any(|range| range.has_member_or_learner(node))
-            || self
-                .ranges
-                .iter()
-                .any(|range| range.data.list_awaited_move_targets().contains(&node))
             || self.catch_ups.has_donor(node)
             || self.failure_detector.reports_to(node)
             || context.get_directory().get_configuration_route().is_some_and(|route| {
