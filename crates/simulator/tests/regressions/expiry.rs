@@ -668,3 +668,35 @@ fn retry_of_a_release_gets_the_original_result() {
         assert_change_time(&report, Some(CAPACITY), 6_500..7_100);
     }
 }
+
+/// What node 1 proposes at the deadline reaches nobody, so the switch that excludes it drops those expiries. They must not
+/// wait for the turn of another member.
+#[test]
+fn expiry_of_a_hold_that_a_switch_drops_is_repeated() {
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Timestamp, PinnedProtocol::Dependency]
+    {
+        let script = [
+            (0..16).flat_map(|index| create_hold(CREATION_MS, index, 3_000)).collect(),
+            cut_links(7_990, &[1], &[2, 3, 4, 5], 2_000),
+            poll_key("leg/1", 7_500..13_000),
+        ];
+        let report = run_script(protocol, &script);
+        assert_change_time(&report, Some(CAPACITY), 8_000..9_500);
+        assert_ne!(report.load_counters.get_count("attempt_replaced"), 0);
+        assert_eq!(report.load_counters.get_count("hold_expired"), 16);
+    }
+}
+
+/// The leader gets the expiry, and its proposal reaches nobody.
+#[test]
+fn expiry_of_a_key_that_a_switch_drops_is_repeated() {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(3_000)),
+        cut_links(7_990, &[1], &[2, 3, 4, 5], 2_000),
+        poll_key("lock", 7_500..13_000),
+    ];
+    let report = run_script(pin_leader_to_node_1(), &script);
+    assert_change_time(&report, None, 8_000..9_500);
+    assert_ne!(report.load_counters.get_count("switch_recovery"), 0);
+    assert_eq!(report.load_counters.get_count("key_expired"), 1);
+}
