@@ -1,9 +1,9 @@
 //! Schedules in which one rule of transactions matters, and which drawn seeds rarely reach.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_kv::{Condition, Operation, Transaction, TransactionOperation};
+use epochkv_kv::{Condition, Operation, OperationResult, Transaction, TransactionOperation};
 use epochkv_node::{Request, Response};
-use epochkv_simulator::{Action, Counters};
+use epochkv_simulator::{Action, Counters, NodeFault};
 
 use super::scripts::*;
 use super::transaction_recovery::*;
@@ -127,4 +127,57 @@ fn late_part_does_not_break_strict_serializability() {
         }),
     ]);
     assert_ne!(counters.get_count("part_late"), 0);
+}
+
+/// A full node refuses the addition and admits the delete, which votes. The origin is paused until a retry has aborted,
+/// so its lookup finds a request record on `LEG` that the vote on `RECORD` precedes.
+#[test]
+fn lookup_that_finds_a_concurrent_retry_returns_all_results() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let (origin, node) = (cluster.record_nodes[2], cluster.leg_nodes[0]);
+    let delete = Operation::Delete { condition: Condition::Always };
+    let request = create_transaction("id", [(LEG, create_addition(-1)), (RECORD, delete)], true);
+    let read = create_transaction("", [(LEG, Operation::Get), (RECORD, Operation::Get)], true);
+    let report_full = |time_ms, is_full| -> Script {
+        let report = |&node| create_script(time_ms, Action::ReportDiskFull(NodeId(node), is_full));
+        cluster.leg_nodes.iter().flat_map(report).collect()
+    };
+    let has_all_results = |response: &Response| {
+        matches!(response, Response::Transaction(result)
+            if result.operations.iter().filter_map(OperationResult::find_exact).count() == 2)
+    };
+    cluster.run_script(&[
+        // The origin learns the proposers.
+        check_response(BOOKING_MS - 500, origin, read, is_applied),
+        report_full(BOOKING_MS - 100, true),
+        check_response(BOOKING_MS, origin, request.clone(), has_all_results),
+        inject_fault(BOOKING_MS + 15, &[origin], NodeFault::Pause, 3_000),
+        report_full(BOOKING_MS + 150, false),
+        check_response(BOOKING_MS + 300, node, request, has_all_results),
+        check_response(BOOKING_MS + 5_000, node, Request::Get(LEG.into()), has_value::<10>),
+    ]);
+}
+
+/// The parts on `RECORD` are delayed. Its first replica executes a fence, whose commit its stalled disk never syncs, so the
+/// closing after its crash drops the fence and a part is admitted. No replica of `LEG` may have heard that the part is void.
+#[test]
+fn inquiry_answer_waits_for_the_sync_of_a_fence() {
+    let cluster = Cluster::new(PinnedProtocol::Dependency);
+    let (legs, records) = (&cluster.leg_nodes, &cluster.record_nodes);
+    let read = create_transaction("", [(LEG, Operation::Get), (RECORD, Operation::Get)], true);
+    for (delay_ms, downtime_ms) in [(1_600, 10), (2_200, 10), (1_600, 2_000), (2_200, 2_000)] {
+        cluster.run_script(&[
+            // The origin learns the proposers.
+            check_response(BOOKING_MS - 500, legs[2], read.clone(), is_applied),
+            delay_links(BOOKING_MS, legs[2], records, delay_ms),
+            create_script(BOOKING_MS, Action::SendOnce(NodeId(legs[2]), create_booking())),
+            inject_fault(BOOKING_MS + 415, &records[..1], NodeFault::DiskStall, 890),
+            // The coordinator of `LEG` can request no second fence.
+            cut_links(BOOKING_MS + 600, &legs[..1], records, 1_500),
+            inject_fault(BOOKING_MS + 1_300, &records[..1], NodeFault::Kill, 10),
+            inject_fault(BOOKING_MS + 1_300, &records[1..2], NodeFault::Kill, downtime_ms),
+            delay_links(BOOKING_MS + 4_000, legs[2], records, 0),
+            cluster.check_retry(BOOKING_MS + 8_000),
+        ]);
+    }
 }

@@ -150,9 +150,9 @@ impl AttemptState {
         if self.is_postponed() && (needs_results || iter_stored().next().is_none()) {
             return Verdict::Retry;
         }
-        // A lookup that found nothing may have preceded the part of a concurrent retry, whose record another key has.
-        let is_refused = |part: &PartState| matches!(part.progress, PartProgress::Refused(_));
-        if needs_results && !self.follows_record && self.parts.iter().any(is_refused) {
+        // A lookup can find the record of a concurrent retry, which the vote or the lookup on another key has preceded.
+        let lacks_record = |part: &PartState| part.find_stored().is_none();
+        if needs_results && !self.follows_record && self.parts.iter().any(lacks_record) {
             return Verdict::Retry;
         }
         if let Some(status) = status.or(iter_stored().next().map(|_| TransactionStatus::IdExpired))
