@@ -74,7 +74,7 @@ The simulator takes 11,800 CPU seconds, and is the critical path.
 ### Fresh seeds
 
 From seed 9,000,000 on, after `9e6c3ab9`: 4,000 each of `transaction-order` and `transaction-recovery`, 3,000 each of `transactions` and `local-reads`, 2,000 of `holds`, and 1,000 each of `local-read-faults` and `local-read-transactions`.
-Three of `transaction-recovery` fail, and are not fixed:
+Three of `transaction-recovery` failed. Both causes were fixed later ([first](bugs/transactions/vote-before-found-record.md), [second](bugs/consensus/named-member-between-short-epochs.md)). The notes of that time:
 
 - 9001836 and 9002162: a result has no status for a delete. The second run has a full disk; I suspect the delete that a full node executes without a request record, and did not confirm it.
 - 9003159: node 4 does not vote in the recorded epoch of a range at the end. Not examined.

@@ -78,7 +78,7 @@ All 22 scenarios on transactions and expiry were compared with the tests, some b
 | `EVALSHA` at another node | None, because there are no scripts |
 | A switch every 3 s during a hold | Only restarts were tested. Added `hold_ends_at_its_time_through_switches`, which was not seen to fail. |
 | Bookings keep their latency while a rush of holds expires | The return of 300 holds is tested. The latency is a benchmark's subject. |
-| An expiry is dropped under overload or in a switch | `lost_expiry_is_repeated` drops it by a partition only. |
+| An expiry is dropped under overload or in a switch | `lost_expiry_is_repeated` dropped it by a partition only. `expiry_of_a_hold_that_a_switch_drops_is_repeated` and its variant for a key were added later; both fail if a switch restarts no request. |
 
 ## Changed tests
 

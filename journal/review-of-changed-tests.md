@@ -31,4 +31,4 @@ Five changes are weaker, and the first breaks the customer's rule. No existing f
 ## What followed
 
 The outage's end, the listing's test and the two trailer cases were restored as the review proposes; CI's seeds pass with them. Nobody has checked those repairs.
-The overload test and `may_dial` stay as they are. The README lists the refusals near the capacity, and the slow second recovery.
+The overload test stays as it is. `may_dial` was repaired later as proposed, and the mutant `closing-queries-every-node` shows that a wrong target fails. The README lists the refusals near the capacity, and the slow second recovery.

@@ -89,6 +89,10 @@ Most of those seeds fail at the node's own assertions on votes and drains, befor
 Amendment 1, that an inquiry's answer waits for the sync, has no mutant. 126 scripted schedules, which stall the coordinator's disk around its `Settle` and then kill its range, all passed with one.
 A node that is not pipelined takes no input during a sync, so the window exists only under overload.
 
+That explanation was wrong: nearly every node is pipelined. Those schedules passed because a view, which also waits for the sync, answers with the vote until then.
+The window is a *fence*, which has no view. In 3 of 81 schedules around one, the mutant `inquiry-is-answered-before-the-sync` made a replica count an attempt as void that was then logged as applied.
+`inquiry_answer_waits_for_the_sync_of_a_fence` has them.
+
 ## Fresh seeds
 
 The goal was 100,000. The machine's load was 50 to 260, and 18,000 ran, from 500,010,000 upwards, at changing commits. The failures among them are in the lists above.

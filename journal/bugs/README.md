@@ -80,6 +80,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A `leaderless` closing can be undecidable after reboots](consensus/undecidable-closing.md) | Open at 0.3.0 |
 | B | [A member that missed `declare-lost` stalled its ranges](consensus/fence-unknown-to-sealer.md) | Fixed |
 | B | [A member that returned late needed a copy instead of a closing](consensus/late-member-needs-copy.md) | Partly fixed at 0.3.0 |
+| B | [A named member never got its range while the epochs were short](consensus/named-member-between-short-epochs.md) | Fixed |
 | B | [A node that missed a split stored its keys twice](consensus/parent-beside-its-parts.md) | Partly fixed at 0.3.0 |
 | B | [A split could not be chosen again after one part had a later route](consensus/split-closing-refused.md) | Fixed |
 | B | [A switch was taken over while it waited for a slow member of a bare majority](consensus/takeover-with-dead-minority.md) | Fixed |
@@ -292,6 +293,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A stale image or a later remnant replaced the last copy of a write](salvage/remnants-replaced.md) | Fixed |
 | A | [After a salvage, the request IDs of missing keys counted as unused](salvage/salvage-missing-keys-ids.md) | Fixed |
 | A | [After the salvage of a damaged snapshot, an applied request ID executed again](salvage/salvage-lost-request-records.md) | Partly fixed at 0.3.0 |
+| A | [An incomplete salvage merged two orders of one key's writes](salvage/undecided-write-before-executed-one.md) | Fixed |
 | A | [In a salvage, one damaged directory overrode an intact majority](salvage/salvage-remnant-outranks-majority.md) | Partly fixed at 0.3.0 |
 | A | [One start of the damaged node made a salvage drop all skipped writes](salvage/salvage-saved-remnant.md) | Fixed |
 | A | [One uncommitted command made a salvage drop the skipped writes of its key](salvage/salvage-uncommitted-tail.md) | Fixed |
