@@ -33,6 +33,27 @@ The suspended origin could know better, but it need not be a replica, or alive. 
 my first test restarted two further nodes, and failed.
 [The review](review-of-storage-and-durations.md#durations-four-finds) rejected that argument, and added a logged correction.
 
+## Measurements in the log and in copies
+
+The correction left a window of about 3 s, and ignored an excess of up to 500 ms. In both, a majority's restart or copy lost the evidence. All options but the last were judged by reasoning.
+
+| Option | Why not |
+|---|---|
+| The origin checks its clock beside the write, and corrects before it answers | A retry through another node cannot know whether that check has run. |
+| A logged command confirms all deadlines of a range up to a version | It conflicts with every command in dependency order, every 2 s. |
+| Measurements are part of the range's snapshot file | A file that is not rewritten would keep an uncompared one for good. |
+| After a restart, every uncompared duration starts again | Complete and simple, but a crash of all nodes extends the last 2 s of holds by the downtime. `idle_cluster_expires_keys_and_holds_after_a_restart_of_all_nodes` forbids that. |
+| Log the Unix time of the append, and copy it | The suspended node's wrong time can reach a majority through its copies. |
+| **Log both. The node answers with its own time, and copies get the restarted duration.** | Chosen |
+
+A comparison now also waits until a majority's clocks were read after the append, which the links' echoes prove. Before, a resumed node that was cut off compared with its old time.
+Measurements are ordered by key instead of by hash, so that a copy can select its range. The bound is therefore in bytes, 64 MiB, which is about 160,000 short keys instead of 262,144.
+
+The expected failure now passes. With the checkpoint's records or the copy's item removed, one new test each fails; the three are mutants too. 900 seeds each of `holds` and `default` passed.
+`limit_keeps_the_measurement_of_an_early_deadline` uses the new bound, with the same assertions. The cost is one log record of about 40 bytes per deadline, and up to ten syncs per second while deadlines are written. It was not measured by itself.
+
+**What remains:** at the memory bound the smallest excess is dropped, and with only uncompared measurements a new one is not taken. A restored backup has only the logged deadline.
+
 ## Changed tests
 
 - `delayed_expiry_leaves_an_extended_hold` delays the links to one node by 500 ms and stalls its disk. When that node is the leader, every replica gets the extension late, and the hold now ends at 17,225 ms, against a limit of 17,000.
