@@ -356,3 +356,9 @@ A state "at 0.3.0" has not been updated since that release;
 | D | [The audit missed a commit below a majority](tests/audit-misses-a-small-quorum.md) | Fixed |
 | D | [The large-switch tests fail on a busy machine](tests/large-switch-tests-intermittent.md) | Fixed |
 | D | [The simulator's operator declared an intact disk restored](tests/simulator-recounts-repaired-damage.md) | Fixed |
+
+## transactions
+
+| Class | Bug | State |
+|---|---|---|
+| C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
