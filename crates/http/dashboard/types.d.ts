@@ -1,4 +1,4 @@
-// The body of `GET /api/cluster`. `src/frontend/http/view.rs` defines it.
+// The body of `GET /api/cluster`. `crates/http/src/view.rs` defines it.
 
 interface ClusterView {
   node_id: number;
@@ -69,6 +69,12 @@ interface RangeView extends EpochView {
   members: number[];
   reads_per_s: number;
   writes_per_s: number;
+  last_switch: OpeningView | null;
+}
+
+interface KeyMatch {
+  description: string;
+  range: RangeView;
 }
 
 interface HotKeyView {
@@ -78,7 +84,9 @@ interface HotKeyView {
   writes_per_s: number;
 }
 
-interface SwitchView extends EpochView {
+interface SwitchView extends EpochView, OpeningView {}
+
+interface OpeningView {
   opened_at_ms: number;
   cause: string;
   reason: string;

@@ -6,6 +6,7 @@
 mod access;
 mod assets;
 mod credential_metrics;
+mod key_text;
 mod known_ranges;
 mod metrics;
 mod poller;
@@ -25,6 +26,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router, middleware};
 use epochkv_api::{NodeStatus, format_nodes};
+use epochkv_consensus::RangeId;
 use epochkv_frontend::charged_body::charge_frame;
 use epochkv_frontend::health::find_lost_majority;
 use epochkv_frontend::listing_budget::ListingBudget;
@@ -46,6 +48,7 @@ use tokio::time::timeout;
 use self::access::BearerToken;
 use self::poller::ClusterPoller;
 pub use self::recovery::serve_during_recovery;
+use self::view::{find_range_view, list_key_matches};
 
 /// The time after which an idle connection, or one with an incomplete request, is closed.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -187,10 +190,21 @@ async fn get_range_view(
     Extension(token): Extension<BearerToken>,
     RawQuery(query): RawQuery,
 ) -> Result<impl IntoResponse, HttpError> {
-    let key = query.as_deref().and_then(|query| query.strip_prefix("key="));
-    let key = key.ok_or((StatusCode::BAD_REQUEST, "the query must be key=KEY\n".to_owned()))?;
-    let key: Vec<u8> = percent_encoding::percent_decode_str(key).collect();
-    Ok(([(header::CONTENT_TYPE, "application/json")], poller.get_range_json(&key, token).await?))
+    let usage = "the query must be key=TEXT in UTF-8, or id=RANGE_ID\n";
+    let create_error = || (StatusCode::BAD_REQUEST, usage.to_owned());
+    let json = match query.as_deref().and_then(|query| query.split_once('=')) {
+        Some(("key", text)) => {
+            let text = percent_encoding::percent_decode_str(text).decode_utf8();
+            let text = text.map_err(|_| create_error())?;
+            poller.select_json(|state| list_key_matches(state, &text), token).await?
+        }
+        Some(("id", digits)) => {
+            let id = RangeId(digits.parse().map_err(|_| create_error())?);
+            poller.select_json(|state| find_range_view(state, id), token).await?
+        }
+        _ => return Err(create_error()),
+    };
+    Ok(([(header::CONTENT_TYPE, "application/json")], json))
 }
 
 /// Runs `read` on the core thread, and fails if that thread or its disk has stalled.

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::access::BearerToken;
 use super::known_ranges::{KnownRange, merge_ranges};
 use super::report::NodeReport;
-use super::view::{ClusterView, find_range_view};
+use super::view::ClusterView;
 use super::{HttpError, read_node};
 
 /// The time that a node, or the configuration log, has to answer.
@@ -86,15 +86,15 @@ impl ClusterPoller {
         self.refresh_cache(&mut *self.cache.lock().await, token).await
     }
 
-    /// Returns the view of the range that holds `key` as JSON, or `null` if no node knows it.
-    pub async fn get_range_json(
+    /// Returns as JSON what `select` finds in the current state.
+    pub async fn select_json<T: serde::Serialize>(
         &self,
-        key: &[u8],
+        select: impl FnOnce(&ClusterState) -> T,
         token: BearerToken,
     ) -> Result<Vec<u8>, HttpError> {
         let cache = &mut *self.cache.lock().await;
         self.refresh_cache(cache, token).await?;
-        serde_json::to_vec(&find_range_view(&cache.state, key)).map_err(create_internal_error)
+        serde_json::to_vec(&select(&cache.state)).map_err(create_internal_error)
     }
 
     async fn refresh_cache(

@@ -9,6 +9,7 @@ use epochkv_consensus::{Epoch, NodeId, ProtocolKind, RangeId};
 use epochkv_control::NodeState;
 use serde::Serialize;
 
+use super::key_text::{format_key, list_interpretations};
 use super::known_ranges::KnownRange;
 use super::poller::{ClusterState, PolledNode};
 use super::report::{NodeReport, RangeLoad, find_median};
@@ -17,8 +18,8 @@ use super::report::{NodeReport, RangeLoad, find_median};
 const MAX_CELL_COUNT: usize = 1000;
 const MAX_FINDING_COUNT: usize = 50;
 const HOT_KEY_COUNT: usize = 9;
-/// The longest part of a key that is shown, in bytes.
-const MAX_DISPLAYED_KEY_SIZE: usize = 96;
+/// The most ranges that a lookup lists for a truncated key.
+const MAX_MATCH_COUNT: usize = 8;
 
 /// Everything that the dashboard shows.
 #[derive(Debug, Serialize)]
@@ -92,6 +93,16 @@ pub struct RangeView {
     members: Vec<NodeId>,
     reads_per_s: f64,
     writes_per_s: f64,
+    /// The timeline has only the latest switches of all ranges.
+    last_switch: Option<OpeningView>,
+}
+
+/// A range that the lookup of a key has found.
+#[derive(Debug, Serialize)]
+pub struct KeyMatch {
+    /// Which interpretation of the text the range holds.
+    description: &'static str,
+    range: RangeView,
 }
 
 #[derive(Debug, Serialize)]
@@ -106,6 +117,13 @@ struct HotKeyView {
 struct SwitchView {
     #[serde(flatten)]
     epoch: EpochView,
+    #[serde(flatten)]
+    opening: OpeningView,
+}
+
+/// When and why an epoch was opened.
+#[derive(Debug, Serialize)]
+struct OpeningView {
     opened_at_ms: u64,
     cause: String,
     reason: String,
@@ -158,10 +176,28 @@ impl ClusterView {
     }
 }
 
-/// Returns the view of the range that holds `key`.
-pub fn find_range_view(state: &ClusterState, key: &[u8]) -> Option<RangeView> {
-    let index = state.ranges.partition_point(|range| !range.route.interval.ends_after(key));
-    let range = state.ranges.get(index).filter(|range| range.route.interval.contains(key))?;
+/// Returns the ranges that hold the keys for which `text` can stand.
+pub fn list_key_matches(state: &ClusterState, text: &str) -> Vec<KeyMatch> {
+    let mut matches: Vec<KeyMatch> = Vec::new();
+    for (keys, description) in list_interpretations(text) {
+        let ranges = state.ranges.iter().filter(|range| range.route.interval.overlaps(&keys));
+        for range in ranges.take(MAX_MATCH_COUNT) {
+            if matches.iter().all(|earlier| earlier.range.epoch.range_id != range.route.range) {
+                matches.extend(
+                    create_range_view(state, range).map(|range| KeyMatch { description, range }),
+                );
+            }
+        }
+    }
+    matches
+}
+
+/// Returns the view of the range with `id`.
+pub fn find_range_view(state: &ClusterState, id: RangeId) -> Option<RangeView> {
+    create_range_view(state, state.ranges.iter().find(|range| range.route.range == id)?)
+}
+
+fn create_range_view(state: &ClusterState, range: &KnownRange) -> Option<RangeView> {
     let health = assess_route(state, &diagnose_nodes(state), &range.route);
     select_cell_range(state, &[(range, health)], &collect_loads(state))
 }
@@ -309,6 +345,14 @@ impl SwitchView {
     fn new(state: &ClusterState, epoch: &Epoch) -> Self {
         Self {
             epoch: EpochView::new(state, &Route::from_epoch(epoch), Some(epoch)),
+            opening: OpeningView::new(epoch),
+        }
+    }
+}
+
+impl OpeningView {
+    fn new(epoch: &Epoch) -> Self {
+        Self {
             opened_at_ms: epoch.opened_at_ms,
             cause: format!("{:?}", epoch.cause).to_lowercase(),
             reason: epoch.reason.clone(),
@@ -337,6 +381,7 @@ fn select_cell_range(
         members: range.route.nodes.clone(),
         reads_per_s,
         writes_per_s,
+        last_switch: range.epoch.as_ref().map(OpeningView::new),
     })
 }
 
@@ -356,31 +401,9 @@ fn find_hot_keys<'a>(loads: impl Iterator<Item = &'a RangeLoad>) -> Vec<HotKeyVi
         .collect()
 }
 
-/// Returns the start of `key` as text, with invalid UTF-8 and invisible characters escaped.
-fn format_key(key: &[u8]) -> String {
-    let mut text = String::new();
-    for chunk in key[..key.len().min(MAX_DISPLAYED_KEY_SIZE)].utf8_chunks() {
-        for character in chunk.valid().chars() {
-            match character {
-                '"' | '\'' => text.push(character),
-                _ => text.extend(character.escape_debug()),
-            }
-        }
-        text.extend(chunk.invalid().escape_ascii().map(char::from));
-    }
-    if key.len() > MAX_DISPLAYED_KEY_SIZE { text + "…" } else { text }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn escapes_invisible_characters_and_invalid_bytes() {
-        let key = ["são \"x\"\n\u{202e}".as_bytes(), b"\xff"].concat();
-        assert_eq!(format_key(&key), r#"são "x"\n\u{202e}\xff"#);
-        assert_eq!(format_key(&[b'k'; 4096]), "k".repeat(MAX_DISPLAYED_KEY_SIZE) + "…");
-    }
 
     #[test]
     fn merged_percentiles_weigh_nodes_by_rate() {

@@ -9,7 +9,7 @@ import {
   patchChildren,
 } from "./elements.js";
 import { renderHealth } from "./health.js";
-import { renderHotKeys, renderRanges } from "./ranges.js";
+import { refreshChosenRanges, renderHotKeys, renderRanges } from "./ranges.js";
 import { renderRegions } from "./regions.js";
 import { renderSwitches } from "./switches.js";
 
@@ -65,6 +65,7 @@ async function refreshPage() {
   try {
     /** @type {ClusterView} */
     const cluster = await fetchJson("api/cluster");
+    await refreshChosenRanges(cluster);
     alternativeNodes = cluster.regions.flatMap(
       ({ nodes }) =>
         nodes.find(

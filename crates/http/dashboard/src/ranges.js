@@ -6,6 +6,7 @@ import {
   createElement,
   createProtocolLabel,
   formatNumber,
+  formatTime,
   getElement,
   getInput,
   patchChildren,
@@ -29,10 +30,15 @@ let shownRanges = [];
 /**
  * The range under the pointer, and the one that a click or a key has selected. Without either,
  * the details show the least healthy range, or else the busiest.
- * A cell can stand for another range at the next refresh, so each is kept as it was last seen.
+ * A cell can stand for another range at the next refresh, so a chosen range may have no cell.
  * @type {{hovered: RangeView | null, selected: RangeView | null}}
  */
 const chosenRanges = { hovered: null, selected: null };
+/**
+ * The views of the chosen ranges that the node no longer knows, for example after a split.
+ * @type {WeakSet<RangeView>}
+ */
+const endedRanges = new WeakSet();
 
 map.addEventListener("pointerover", ({ target, pointerType }) => {
   if (pointerType === "mouse" && target !== map) setRange("hovered", target);
@@ -62,6 +68,23 @@ export function renderRanges(cluster) {
     ranges.map((range) => createCell(range, maxRate, labels)),
   );
   renderSelection();
+}
+
+/**
+ * Asks the node for each chosen range that has no cell in `cluster`.
+ * @param {ClusterView} cluster
+ * @returns {Promise<void>}
+ */
+export async function refreshChosenRanges({ ranges }) {
+  for (const role of /** @type {const} */ (["hovered", "selected"])) {
+    const chosen = chosenRanges[role];
+    if (chosen === null || ranges.some(({ range_id }) => range_id === chosen.range_id)) continue;
+    /** @type {RangeView | null} */
+    const current = await fetchJson(`api/range?id=${chosen.range_id}`);
+    if (current === null) endedRanges.add(chosen);
+    // The viewer may have chosen another range meanwhile.
+    else if (chosenRanges[role] === chosen) chosenRanges[role] = current;
+  }
 }
 
 /**
@@ -170,8 +193,13 @@ function renderSelection() {
     cell.tabIndex = index === tabStopIndex ? 0 : -1;
   });
   let note = chosen === null && range.health === "healthy" ? " (busiest)" : "";
-  if (chosen !== null && shown === undefined) note = " (not on the map; as last seen)";
-  patchUnselectedChildren(getElement("range-details"), describeRange(range, note));
+  if (chosen !== null && shown === undefined) note = " (not on the map)";
+  const details = endedRanges.has(range)
+    ? [
+        `Range ${range.range_id} (not on the map) no longer exists. Look up a key for its successor.`,
+      ]
+    : describeRange(range, note);
+  patchUnselectedChildren(getElement("range-details"), details);
 }
 
 /**
@@ -199,8 +227,20 @@ function describeRange(range, note) {
       " to ",
       end === null ? "the last key" : createElement("code", {}, end),
       `, on node ${range.members.join(", ")}`,
+      createElement("br", {}),
+      describeLastSwitch(range.last_switch),
     ),
   ];
+}
+
+/**
+ * @param {OpeningView | null} opening
+ * @returns {string}
+ */
+function describeLastSwitch(opening) {
+  if (opening === null) return "last switch unknown";
+  const { opened_at_ms, cause, reason } = opening;
+  return `last switch at ${formatTime(opened_at_ms, Date.now())} (${cause}): ${reason}`;
 }
 
 /**
@@ -212,11 +252,15 @@ async function lookUpKey(event) {
   const result = getElement("key-result");
   const time = new Date().toLocaleTimeString("en-GB");
   try {
-    /** @type {RangeView | null} */
-    const range = await fetchJson(`api/range?key=${encodeURIComponent(getInput("key").value)}`);
-    if (range === null) throw new Error("no reachable node knows the range of this key");
-    result.replaceChildren(...describeRange(range, ` held this key at ${time}`));
-    chosenRanges.selected = range;
+    /** @type {KeyMatch[]} */
+    const matches = await fetchJson(`api/range?key=${encodeURIComponent(getInput("key").value)}`);
+    if (matches[0] === undefined) throw new Error("no reachable node knows the range of this key");
+    const lines = matches.flatMap(({ range, description }) => [
+      createElement("br", {}),
+      ...describeRange(range, ` held ${description} at ${time}`),
+    ]);
+    result.replaceChildren(...lines.slice(1));
+    chosenRanges.selected = matches[0].range;
     deselectDetails();
     renderSelection();
   } catch (error) {

@@ -229,3 +229,78 @@ test("refreshes at once when its tab is shown again", async (context) => {
     page.evaluate(() => document.dispatchEvent(new Event("visibilitychange"))),
   ]);
 });
+
+/**
+ * @param {import("playwright-core").Page} page
+ * @param {string} text
+ * @returns {Promise<void>}
+ */
+async function lookUpKey(page, text) {
+  await page.getByLabel("Key", { exact: true }).fill(text);
+  await page.keyboard.press("Enter");
+}
+
+test("shows the last switch of a key that the timeline lacks", async (context) => {
+  await runCli("range", "split", "w", "x");
+  await runCli("range", "pin", "--prefix", "w", "--protocol", "multi-paxos", "--leader", "sydney");
+  const page = await openPage(context);
+  await modifyAnswers(page, (cluster) => {
+    cluster.switches = [];
+  });
+  await waitForRefreshes(page);
+  await lookUpKey(page, "w1");
+  const hasText = /leader in sydney.*last switch at \d\d:\d\d:\d\d \(pin\): \w/;
+  await page.locator("#key-result", { hasText }).waitFor();
+});
+
+test("keeps a selected range current while it has no cell", async (context) => {
+  const page = await openPage(context);
+  await modifyAnswers(page, (cluster) => {
+    cluster.ranges = cluster.ranges.slice(0, 1);
+  });
+  await lookUpKey(page, "zzz");
+  const details = page.locator("#range-details");
+  await details.filter({ hasText: "(not on the map) · healthy" }).waitFor();
+  await runCli("fault", "kill", "5");
+  try {
+    await details.filter({ hasText: "(not on the map) · degraded" }).waitFor();
+  } finally {
+    await runCli("fault", "start", "5");
+  }
+  await details.filter({ hasText: "(not on the map) · healthy" }).waitFor();
+});
+
+test("finds the range of a key that is copied with its escapes", async (context) => {
+  await runCli("range", "split", "--encoding", "percent", "y%0A", "y%0B");
+  const page = await openPage(context);
+  await waitForRefreshes(page);
+  await lookUpKey(page, String.raw`y\n1`);
+  const hasText =
+    /escapes decoded.*from y\\n to y\\u\{b\}.*literal text.*from y\\u\{b\} to the last/;
+  await page.locator("#key-result", { hasText }).waitFor();
+  await page.locator("#range-details", { hasText: String.raw`from y\n to` }).waitFor();
+});
+
+test("does not call a token wrong while the node is down", async (context) => {
+  const page = await openPage(context, {}, "wrong-token");
+  const refusal = page.getByText("refused this token");
+  await refusal.waitFor();
+  await page.route("**/api/cluster", (route) => route.abort());
+  await signIn(page, READ_TOKEN);
+  await page.locator("#warning", { hasText: "does not answer" }).waitFor();
+  assert.ok(await refusal.isHidden());
+  await page.unrouteAll();
+  await page.locator("main").waitFor();
+});
+
+test("asks for another token after one with prefixes", async (context) => {
+  const page = await openPage(context, {}, "wrong-token");
+  await page.getByText("It is mistyped").waitFor();
+  const body = "the operation requires a token without prefixes";
+  await page.route("**/api/cluster", (route) => route.fulfill({ status: 403, body }));
+  await signIn(page, READ_TOKEN);
+  await page.locator("#token-error", { hasText: body }).waitFor();
+  await page.unrouteAll();
+  await signIn(page, READ_TOKEN);
+  await page.locator("main").waitFor();
+});
