@@ -26,4 +26,7 @@ pub enum Refusal {
     /// The queue in front of the node is full. Only the node's own clients get this answer, never a peer.
     #[error("the node's request queue is full")]
     Saturated,
+    /// A hold has a leg that the client's token does not cover. Only the node's own clients get this answer.
+    #[error("the hold has a leg outside the token's prefixes")]
+    LegNotAllowed,
 }

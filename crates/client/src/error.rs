@@ -131,6 +131,7 @@ impl From<epochkv_api::Refusal> for Refusal {
                 RefusalReason::Overloaded
             }
             epochkv_api::Refusal::Full(_) => RefusalReason::Full,
+            epochkv_api::Refusal::LegNotAllowed => RefusalReason::PermissionDenied,
             epochkv_api::Refusal::Unavailable => RefusalReason::Unavailable,
             epochkv_api::Refusal::Uninitialized => RefusalReason::Uninitialized,
         };

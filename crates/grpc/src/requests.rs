@@ -51,7 +51,9 @@ pub fn prepare_request(
         epochkv_client::Request::Get(key) => Request::Get(key),
         epochkv_client::Request::Write(command) => Request::Write(command),
         epochkv_client::Request::Transaction(transaction) => Request::Transaction(transaction),
-        epochkv_client::Request::Hold(request) => Request::Hold(Box::new(request)),
+        epochkv_client::Request::Hold(request) => {
+            Request::Hold(Box::new(request), grant.find_allowed_keys().cloned().map(Box::new))
+        }
         epochkv_client::Request::Scan(scan) => Request::Scan(validate_scan(scan)?),
     };
     Ok(PreparedRequest { request, generated_id })

@@ -46,7 +46,9 @@ pub enum Request {
     /// Executes operations on any keys, all or none. The caller supplies the request ID, unless the transaction only reads.
     Transaction(Transaction),
     /// Creates, ends, extends or reads a hold. The caller supplies the request ID of a change.
-    Hold(Box<HoldRequest>),
+    /// With a set of keys, the release or the read of a hold with a leg outside that set is refused. Only the node can
+    /// check that, because the request does not name the legs.
+    Hold(Box<HoldRequest>, Option<Box<epochkv_consensus::KeySet>>),
     /// Reads the request record of a transaction on one of its keys. Only a node makes this request.
     FindResult(Box<ResultQuery>),
 }
@@ -78,7 +80,7 @@ impl Request {
             Self::Write(command) => command.get_size(),
             Self::Batch(batch) => batch.get_size(),
             Self::Transaction(transaction) => transaction.get_size(),
-            Self::Hold(hold) => hold.get_size(),
+            Self::Hold(hold, _) => hold.get_size(),
             Self::FindResult(query) => query.resolve.get_size(),
             Self::Get(key) => key.len(),
             Self::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
@@ -110,7 +112,7 @@ impl Request {
     pub fn has_effect(&self) -> bool {
         match self {
             Self::Transaction(transaction) => !transaction.is_read_only(),
-            Self::Hold(hold) => hold.action != HoldAction::Show,
+            Self::Hold(hold, _) => hold.action != HoldAction::Show,
             _ => matches!(self, Self::Write(_) | Self::Batch(_) | Self::Configure(_)),
         }
     }

@@ -149,7 +149,7 @@ impl Windows {
             }
             Response::Scan(_) => return self.record_latency(2, latency),
             Response::Configure(_) | Response::Query(_) | Response::Copy(_) => return,
-            Response::Refused(Refusal::Invalid(_)) => 0,
+            Response::Refused(Refusal::Invalid(_) | Refusal::LegNotAllowed) => 0,
             Response::Refused(Refusal::Overloaded | Refusal::Saturated) => 1,
             Response::Refused(Refusal::Full(_)) => 2,
             Response::Refused(Refusal::Unavailable) => 3,

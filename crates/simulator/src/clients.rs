@@ -152,7 +152,7 @@ impl Clients {
                 }
             }
             Request::Transaction(_)
-            | Request::Hold(_)
+            | Request::Hold(..)
             | Request::FindResult(_)
             | Request::Scan(_)
             | Request::Configure(_)
@@ -369,7 +369,7 @@ impl Simulation {
         let request_id = match &mut request {
             Request::Write(command) => Some(&mut command.request_id),
             Request::Transaction(transaction) => Some(&mut transaction.request_id),
-            Request::Hold(hold) => Some(&mut hold.request_id),
+            Request::Hold(hold, _) => Some(&mut hold.request_id),
             _ => None,
         };
         if let Some(request_id) = request_id

@@ -139,6 +139,21 @@ async fn data_requests_are_limited_to_the_prefixes() {
 }
 
 #[tokio::test]
+async fn release_cannot_change_a_counter_outside_the_prefixes() {
+    let fixture = Fixture::start().await;
+    let (hold_id, legs) =
+        (fixture.owner.create_request_id(60), [("shop/seats", 1), ("secret/seats", 2)]);
+    fixture.owner.create_hold("cart/1", hold_id.clone(), legs, HOLD_TTL).await.unwrap();
+    let release = fixture.client.release_hold("cart/1", hold_id.clone()).await;
+    assert_refused(release, PermissionDenied, "a leg outside the token's prefixes");
+    assert_refused(fixture.client.get_hold("cart/1").await, PermissionDenied, "a leg outside");
+    fixture.assert_value("shop/seats", "9").await;
+    fixture.assert_value("secret/seats", "8").await;
+    fixture.owner.release_hold("cart/1", hold_id).await.unwrap();
+    fixture.assert_value("secret/seats", "10").await;
+}
+
+#[tokio::test]
 async fn reload_changes_the_prefixes_of_open_streams_and_watches() {
     let fixture = Fixture::start().await;
     let mut watch = fixture.client.watch(WatchTarget::Prefix("shop/".into()), None);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_consensus::Release;
+use epochkv_consensus::{KeySet, Release};
 use epochkv_kv::{
     Command, Expiry, Hold, HoldAction, HoldRequest, HoldResult, Lifetime, LifetimeOperation,
     ReadResult, TransactionResult, TransactionStatus, WriteStatus,
@@ -24,6 +24,8 @@ struct PendingHold {
     arrived_at_us: u64,
     /// The key, the request ID and the hold ID of a release, until it has read the hold.
     unread_release: Option<[Bytes; 3]>,
+    /// The keys that the legs of a hold that is read must be among.
+    allowed_keys: Option<Box<KeySet>>,
 }
 
 #[derive(Debug, Default)]
@@ -40,13 +42,16 @@ impl HoldRequests {
 
     /// Starts `request`, which is a [`Request::Hold`]. It gets exactly one response with `call_id`.
     pub fn start_request(&mut self, call_id: u64, request: Request, parts: &mut NodeParts) {
-        match create_first_step(request, parts.context) {
+        let Request::Hold(request, allowed_keys) = request else {
+            panic!("{request:?} is no request on a hold")
+        };
+        match create_first_step(*request, parts.context) {
             Ok((step, unread_release)) => {
                 self.last_token += 1;
                 let arrived_at_us = parts.context.get_time_us();
                 self.pending.insert(
                     self.last_token,
-                    PendingHold { call_id, arrived_at_us, unread_release },
+                    PendingHold { call_id, arrived_at_us, unread_release, allowed_keys },
                 );
                 start_step(self.last_token, step, parts);
             }
@@ -59,8 +64,15 @@ impl HoldRequests {
     }
 
     pub(super) fn handle_response(&mut self, step: InternalResponse, parts: &mut NodeParts) {
-        let InternalResponse { token, response, release } = step;
+        let InternalResponse { token, mut response, release } = step;
         let Some(pending) = self.pending.get_mut(&token) else { return };
+        // A release applies only to the hold that it has read, so no other legs can replace those that are checked here.
+        if let (Some(allowed_keys), Response::Get(state)) = (&pending.allowed_keys, &response)
+            && let Some((hold, _)) = Hold::from_state(state)
+            && !hold.legs.iter().all(|leg| allowed_keys.contains(&leg.key))
+        {
+            response = Response::Refused(Refusal::LegNotAllowed);
+        }
         let (Some([key, request_id, hold_id]), Response::Get(state)) =
             (pending.unread_release.take(), &response)
         else {
@@ -98,12 +110,11 @@ fn start_step(token: u64, step: Request, parts: &mut NodeParts) {
 
 /// Returns the first step of `request`, and [`PendingHold::unread_release`].
 fn create_first_step(
-    request: Request,
+    request: HoldRequest,
     context: &NodeContext,
 ) -> Result<(Request, Option<[Bytes; 3]>), Refusal> {
-    let Request::Hold(request) = request else { panic!("{request:?} is no request on a hold") };
     request.validate_arguments().map_err(|error| Refusal::Invalid(error.to_string()))?;
-    let HoldRequest { key, request_id, action } = *request;
+    let HoldRequest { key, request_id, action } = request;
     let mut step = match action {
         HoldAction::Show => Request::Get(key),
         HoldAction::Release { hold_id } => {

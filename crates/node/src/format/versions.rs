@@ -247,7 +247,7 @@ impl VersionedContent for Request {
             // It never leaves the node.
             Self::Copy(_) => V1,
             Self::Write(command) => command.operation.get_min_version(),
-            Self::Batch(_) | Self::Hold(_) | Self::Transaction(_) => ClusterVersion::V5,
+            Self::Batch(_) | Self::Hold(..) | Self::Transaction(_) => ClusterVersion::V5,
             Self::FindResult(_) => ClusterVersion::V5,
             Self::Configure(command) => command.get_min_version(),
             Self::Get(_)
@@ -269,7 +269,7 @@ impl VersionedContent for Response {
     fn get_min_version(&self) -> ClusterVersion {
         match self {
             // They never leave the node.
-            Self::Copy(_) | Self::Refused(Refusal::Saturated) => V1,
+            Self::Copy(_) | Self::Refused(Refusal::Saturated | Refusal::LegNotAllowed) => V1,
             Self::Write(result) => result.status.get_min_version(),
             Self::Batch(_) | Self::Hold(_) | Self::Transaction(_) => ClusterVersion::V5,
             Self::Get(state) if !state.lifetime.is_unlimited() => ClusterVersion::V5,

@@ -38,7 +38,7 @@ impl Node {
             let Self { requests, ranges, context, .. } = self;
             return requests.start_version_check(check, caller, ranges, context);
         }
-        if matches!(request, Request::Hold(_)) {
+        if matches!(request, Request::Hold(..)) {
             let (expiry, mut parts) = self.borrow_expiry();
             return expiry.holds.start_request(call_id, request, &mut parts);
         }

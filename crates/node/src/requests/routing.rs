@@ -36,7 +36,7 @@ pub(super) fn find_routing_key(request: &Request) -> Option<&[u8]> {
         Request::Get(key) => Some(key),
         Request::Write(command) => Some(&command.key),
         Request::Batch(batch) => Some(&batch.key),
-        Request::Hold(hold) => Some(&hold.key),
+        Request::Hold(hold, _) => Some(&hold.key),
         Request::Transaction(transaction) => Some(&transaction.operations[0].key),
         Request::FindResult(query) => Some(&query.resolve.key),
         Request::Scan(scan) => Some(&scan.start),

@@ -28,7 +28,7 @@ impl RequestRouter {
         caller: Caller,
         context: &NodeContext,
     ) -> Result<(), Refusal> {
-        if matches!(request, Request::Hold(_)) {
+        if matches!(request, Request::Hold(..)) {
             return Err(Refusal::Invalid("a request on a hold cannot be forwarded".into()));
         }
         validate_request(request)?;
@@ -95,7 +95,7 @@ impl RequestRouter {
                 }
             }
             Request::FindResult(query) => read(range, Some(xxh3_64(&query.resolve.key)), context)?,
-            Request::Hold(_) => {
+            Request::Hold(..) => {
                 unreachable!("the router admits only the steps of a request on a hold")
             }
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
@@ -433,7 +433,7 @@ pub(super) fn validate_request(request: &Request) -> Result<(), Refusal> {
         Request::Write(command) => command.validate_arguments(),
         Request::Batch(batch) => batch.validate_arguments(),
         Request::Transaction(transaction) => transaction.validate_for_node(),
-        Request::Hold(hold) => hold.validate_arguments(),
+        Request::Hold(hold, _) => hold.validate_arguments(),
         Request::FindResult(query) => query.resolve.validate_arguments(),
         Request::Get(key) => epochkv_kv::validate_key(key),
         Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),

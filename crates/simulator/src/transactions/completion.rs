@@ -54,7 +54,7 @@ impl Simulation {
         )?;
         // Only a resolve returns the versions of a hold's legs.
         let holds = self.list_retriable(|sent| {
-            matches!(sent.request, Request::Hold(_)) && sent.has_executed() && !sent.is_complete
+            matches!(sent.request, Request::Hold(..)) && sent.has_executed() && !sent.is_complete
         });
         let resolves = holds.iter().flat_map(|hold| {
             list_keys(hold).into_iter().map(|key| Request::Write(create_resolve(hold, key)))

@@ -43,7 +43,7 @@ impl RecordedCall {
             Request::Transaction(transaction) => {
                 TransactionEvent::from_transaction(transaction, invoked_us, completed_us)
             }
-            Request::Hold(request) => {
+            Request::Hold(request, _) => {
                 TransactionEvent::from_hold(request, invoked_us, completed_us)
             }
             Request::Write(command) => {

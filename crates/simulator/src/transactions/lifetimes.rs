@@ -27,7 +27,7 @@ impl HoldEndings {
         request: &Request,
         response: &Response,
     ) -> Result<(), String> {
-        let (Request::Hold(hold), Response::Hold(result)) = (request, response) else {
+        let (Request::Hold(hold, _), Response::Hold(result)) = (request, response) else {
             return Ok(());
         };
         let (hold_id, own_ending) = match &hold.action {
@@ -57,11 +57,10 @@ impl Simulation {
     pub(super) fn draw_hold(&mut self, request_id: Bytes) -> Request {
         let key = self.random.choose_item(&self.clients.workload.transaction_keys.holds);
         if self.random.draw_bool(0.1) {
-            return Request::Hold(Box::new(HoldRequest {
-                key,
-                request_id,
-                action: HoldAction::Show,
-            }));
+            return Request::Hold(
+                Box::new(HoldRequest { key, request_id, action: HoldAction::Show }),
+                None,
+            );
         }
         if self.random.draw_bool(0.1) {
             let operation = Operation::Delete { condition: Condition::Always };
@@ -81,11 +80,10 @@ impl Simulation {
         }
         let create_leg = |key| HoldLeg { key, amount: amount as u32 };
         let legs = self.draw_legs(3).into_iter().map(create_leg).collect();
-        Request::Hold(Box::new(HoldRequest {
-            key,
-            request_id,
-            action: HoldAction::Create { legs, ttl_ms },
-        }))
+        Request::Hold(
+            Box::new(HoldRequest { key, request_id, action: HoldAction::Create { legs, ttl_ms } }),
+            None,
+        )
     }
 
     fn draw_hold_change(&mut self, key: &Bytes, hold_id: Bytes) -> Request {
@@ -105,7 +103,7 @@ impl Simulation {
                 });
             }
         };
-        Request::Hold(Box::new(HoldRequest { key: key.clone(), request_id, action }))
+        Request::Hold(Box::new(HoldRequest { key: key.clone(), request_id, action }), None)
     }
 
     /// Returns a write that sets, keeps or removes a deadline, alone or in a booking.

@@ -112,7 +112,7 @@ impl Transactions {
                 check_result_form(transaction, result, &self.put_sizes)?;
                 result.operations.iter().all(|result| result.find_exact().is_some())
             }
-            (Request::Hold(_), Response::Hold(_)) | (Request::Write(_), Response::Write(_)) => {
+            (Request::Hold(..), Response::Hold(_)) | (Request::Write(_), Response::Write(_)) => {
                 status == Some(TransactionStatus::Cancelled) || list_keys(&subject).len() == 1
             }
             _ => return Err(format!("{response:?} does not answer {request:?}")),

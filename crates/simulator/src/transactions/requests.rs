@@ -16,7 +16,7 @@ pub(super) fn has_steps(request: &Request) -> bool {
     matches!(
         request,
         Request::Transaction(_)
-            | Request::Hold(_)
+            | Request::Hold(..)
             | Request::Write(Command { operation: Operation::Lifetime(_), .. })
     )
 }
@@ -25,7 +25,9 @@ pub(super) fn has_steps(request: &Request) -> bool {
 pub(crate) fn find_request_id(request: &Request) -> Option<&Bytes> {
     match request {
         Request::Transaction(transaction) if transaction.is_read_only() => None,
-        Request::Hold(hold) => Some(&hold.request_id).filter(|_| hold.action != HoldAction::Show),
+        Request::Hold(hold, _) => {
+            Some(&hold.request_id).filter(|_| hold.action != HoldAction::Show)
+        }
         Request::Transaction(Transaction { request_id, .. })
         | Request::Write(Command { request_id, .. }) => Some(request_id),
         _ => None,
@@ -38,7 +40,7 @@ pub(super) fn list_keys(request: &Request) -> Vec<&Bytes> {
         Request::Transaction(transaction) => {
             transaction.operations.iter().map(|item| &item.key).collect()
         }
-        Request::Hold(hold) => {
+        Request::Hold(hold, _) => {
             let legs =
                 if let HoldAction::Create { legs, .. } = &hold.action { &legs[..] } else { &[] };
             [&hold.key].into_iter().chain(legs.iter().map(|leg| &leg.key)).collect()

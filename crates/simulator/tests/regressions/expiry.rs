@@ -46,7 +46,7 @@ fn send_expiring_put(time_ms: u64, expiry: Expiry) -> Script {
 fn send_hold_request(time_ms: u64, index: u64, request_id: &str, action: HoldAction) -> Script {
     let (key, request_id) =
         (format!("hold/{index}").into(), format!("{request_id}-{index}").into());
-    send_request(time_ms, 5, Request::Hold(HoldRequest { key, request_id, action }.into()))
+    send_request(time_ms, 5, Request::Hold(HoldRequest { key, request_id, action }.into(), None))
 }
 
 /// Creates the hold with the ID `create-{index}`.

@@ -50,7 +50,7 @@ fn send_holds() -> Script {
         let legs = vec![HoldLeg { key: "leg".into(), amount: 1 }];
         let action = HoldAction::Create { legs, ttl_ms: EXPIRY_MS - time_us / 1000 };
         let (key, request_id) = (format!("hold/{index}").into(), format!("hold-{index}").into());
-        let request = Request::Hold(HoldRequest { key, request_id, action }.into());
+        let request = Request::Hold(HoldRequest { key, request_id, action }.into(), None);
         (time_us, Action::SendOnce(NodeId(ORIGINS[index as usize % ORIGINS.len()]), request))
     };
     let capacity =

@@ -27,7 +27,11 @@ fn create_requests() -> [Request; 3] {
     let legs = vec![HoldLeg { key: LEG.into(), amount: 2 }];
     let action = HoldAction::Create { legs, ttl_ms: 3_600_000 };
     let hold = HoldRequest { key: "hold".into(), request_id: "hold".into(), action };
-    [create_booking(), write_key("session", "session", put.into()), Request::Hold(hold.into())]
+    [
+        create_booking(),
+        write_key("session", "session", put.into()),
+        Request::Hold(hold.into(), None),
+    ]
 }
 
 fn check_requests(time_ms: u64, node: u32, is_expected: fn(&Response) -> bool) -> Script {
