@@ -72,7 +72,7 @@ pub struct ServerConfig {
     /// itself.
     #[serde(default)]
     pub seeds: Vec<Seed>,
-    /// A file of `ROLE TOKEN` lines. Without it every client has the admin role.
+    /// A file of `ROLE TOKEN [name=NAME] [prefix=TEXT]...` lines. Without it every client has the admin role.
     pub token_file: Option<PathBuf>,
     /// Whether the Redis protocol accepts a counter update outside `ONCE`. It is off because a client's resend can then
     /// apply the update twice.
