@@ -39,6 +39,9 @@ async fn reserve_takes_all_legs_or_none_and_once() {
         json!({"status": "aborted", "failed_index": 1, "request_id": "second", "results": results});
     assert_eq!(runner.run_json(line, 1), expected);
     assert_eq!(runner.run_json("resolve leg/1 second", 1)["status"], "aborted");
+    let stderr = runner.run_line("resolve leg/1 second", 1).stderr;
+    assert_eq!(stderr.trim_end(), "transaction aborted: no operation took effect");
+    runner.run_line("resolve leg/2 second", 1).assert_error_contains("took effect\nout of bounds");
     let resolved = runner.run_json("resolve leg/2 first", 0);
     assert_eq!(
         [&resolved["counter"], &resolved["results"][0]["counter"]],

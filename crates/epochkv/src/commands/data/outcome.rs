@@ -228,10 +228,18 @@ pub(super) fn describe_reply(request: &Request, reply: &Reply) -> String {
             describe_operation(key, operation, result.status, Some(result))
         }
         (Request::Write(Command { key, operation, .. }), Reply::ResolvedTransaction(_, result)) => {
-            let describe =
-                |result| format!("\n{scope}\t{}", describe_result(key, operation, result));
-            let lines: String = result.operations.iter().map(describe).collect();
-            format!("transaction {}{lines}", get_transaction_status_name(result.status))
+            let describe = |result| describe_result(key, operation, result);
+            if result.status == TransactionStatus::Applied {
+                let lines: String = result
+                    .operations
+                    .iter()
+                    .map(|result| format!("\n{scope}\t{}", describe(result)))
+                    .collect();
+                return format!("transaction applied{lines}");
+            }
+            let failures = result.iter_failures().map(|(index, _)| &result.operations[index]);
+            let lines: String = failures.map(|result| format!("\n{}", describe(result))).collect();
+            format!("transaction aborted: no operation took effect{lines}")
         }
         (Request::Transaction(transaction), Reply::Transaction(result)) => {
             describe_transaction(transaction, result)
