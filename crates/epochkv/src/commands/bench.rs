@@ -30,7 +30,7 @@ const ETCD_WORKERS_PER_REGION: usize = 2;
 #[derive(Debug, clap::Args)]
 pub struct BenchArguments {
     /// A workload file, or a built-in workload: delmora-day, opening-contiguous, opening-imperfect, conflict-30, delay-swings,
-    /// failures-at-peak or demo
+    /// failures-at-peak, opening-multi-leg, overload or demo
     workload: PathBuf,
     /// Multiply the rates
     #[arg(long, default_value_t = 1.0, value_name = "F")]
