@@ -19,7 +19,7 @@ The classes are model-labelled. A is lost data, a wrong answer, double execution
 security fault; B is a stall, a crash or a hang; C is another broken promise; D is a
 fault of the tests. A partly fixed bug has a remaining case, which its entry describes.
 A state "at 0.3.0" has not been updated since that release;
-`docs/known-issues.md` lists the bugs that are open now."""
+[the known issues](../../docs/known-issues.md) list the open bugs."""
 
 
 def find_field(path: Path, prefix: str) -> str:
