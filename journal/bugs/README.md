@@ -203,6 +203,8 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A healthy node made redis-py send a pipeline 11 times](redis/redis-backpressure-resend.md) | Fixed |
 | A | [A node's exit truncated the errors of a Redis pipeline](redis/redis-exit-truncates-errors.md) | In the fault model |
 | A | [A pipelined command ran behind a failed one on its key](redis/redis-pipeline-order.md) | Promise changed |
+| A | [A script that had written was answered with `UNAVAILABLE`](redis/script-write-reported-as-unavailable.md) | Fixed |
+| A | [A script's write was lost when a later script of its round undid it](redis/script-write-undone-in-its-round.md) | Fixed |
 | A | [A shutdown reversed two pipelined writes of one key](redis/redis-shutdown-order.md) | Fixed |
 | A | [Commands behind a refused `SELECT` overwrote database 0](redis/redis-select-ignored.md) | Fixed |
 | A | [Other connections' waiting replies made redis-py resend a small pipeline](redis/redis-waiting-replies-exhaust-buffers.md) | Fixed |

@@ -46,6 +46,23 @@ fn reader_runs_only_scripts_that_do_not_write() {
     ]);
 }
 
+/// A round in which one script creates the key and another deletes it leaves the key unchanged.
+#[test]
+fn concurrent_scripts_that_create_and_delete_a_key_lose_no_value() {
+    const CREATE: &str = "return redis.call('SETNX', KEYS[1], 1)";
+    const DELETE: &str = "return -redis.call('DEL', KEYS[1])";
+    let node = TestNode::start("");
+    let threads = [CREATE, DELETE, CREATE, DELETE].map(|source| {
+        let mut client = node.connect_resp();
+        std::thread::spawn(move || {
+            let replies = (0..200).map(|_| client.execute(&["EVAL", source, "1", "a"]));
+            replies.map(|reply| reply[1..].parse::<i64>().expect(&reply)).sum::<i64>()
+        })
+    });
+    let expected_key_count: i64 = threads.into_iter().map(|thread| thread.join().unwrap()).sum();
+    assert_eq!(node.connect_resp().execute(&["EXISTS", "a"]), format!(":{expected_key_count}"));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn script_that_tests_a_key_twice_across_its_expiry_gets_one_answer() {
     let source = "local first = redis.call('EXISTS', KEYS[1]) for _ = 1, 1e6 do end \

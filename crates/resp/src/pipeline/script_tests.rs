@@ -1,5 +1,6 @@
 //! Interleavings of scripts from several connections. The test supplies the node's responses.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -16,7 +17,7 @@ use crate::ListenerState;
 use crate::key_queue::RequestOptions;
 use crate::pipeline::Pipeline;
 use crate::reply::Version;
-use crate::scripts::{Outcome, derive_next_id};
+use crate::scripts::{Job, Outcome, derive_next_id};
 use crate::session::{Action, Session};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -28,6 +29,7 @@ struct TestClient<'a> {
     state: &'a ListenerState,
     pipeline: Pipeline,
     outcomes: FuturesUnordered<LocalBoxFuture<'static, (u64, Outcome)>>,
+    last_job: Option<Arc<Job>>,
 }
 
 /// A request at the node.
@@ -35,7 +37,8 @@ struct PendingRequest(Request, u64, ResponseSink);
 
 impl<'a> TestClient<'a> {
     fn new(state: &'a ListenerState) -> Self {
-        Self { state, pipeline: Pipeline::new(TIMEOUT, 100), outcomes: FuturesUnordered::new() }
+        let pipeline = Pipeline::new(TIMEOUT, 100);
+        Self { state, pipeline, outcomes: FuturesUnordered::new(), last_job: None }
     }
 
     /// Sends `lines`, and returns the pipeline's own requests.
@@ -51,6 +54,7 @@ impl<'a> TestClient<'a> {
         let requests = self.pipeline.take_requests(options, Instant::now());
         for (tag, job) in self.pipeline.take_jobs() {
             let memory = self.state.context.node.get_memory_budget().create_account();
+            self.last_job = Some(job.clone());
             let outcome = self.state.script_scheduler.submit_job(job, memory);
             self.outcomes.push(outcome.map(move |outcome| (tag, outcome)).boxed_local());
         }
@@ -90,15 +94,21 @@ impl PendingRequest {
     /// Executes the commit on a key with `value` and `version`. Returns the key's new value, unless the commit aborts.
     fn answer_commit(self, value: &'static str, version: u64) -> Option<Bytes> {
         let mut state = ReadResult::new(Some(value.into()), version);
+        let is_applied = self.apply_commit(&mut state);
+        state.value.filter(|_| is_applied)
+    }
+
+    /// Executes the commit on `state`, and returns whether it has applied.
+    fn apply_commit(self, state: &mut ReadResult) -> bool {
         let results: Vec<_> = (self.get_commit().operations.iter())
-            .map(|item| item.operation.apply_to_state(&mut state))
+            .map(|item| item.operation.apply_to_state(state))
             .collect();
         let is_applied = results.iter().all(|result| result.status == WriteStatus::Applied);
         let status =
             if is_applied { TransactionStatus::Applied } else { TransactionStatus::Aborted };
         let operations = results.into_iter().map(epochkv_kv::OperationResult::Exact).collect();
         self.2.send(self.1, Response::Transaction(TransactionResult { status, operations }));
-        state.value.filter(|_| is_applied)
+        is_applied
     }
 }
 
@@ -147,6 +157,37 @@ async fn script_without_a_write_needs_a_read_that_starts_after_its_arrival() {
     assert_eq!(first.wait_for_replies().await, "$3 old ");
     wait_for_request(&state).await.answer_read("new", 2);
     assert_eq!(second.wait_for_replies().await, "$3 new ");
+}
+
+#[tokio::test]
+async fn write_that_a_later_script_of_its_round_undoes_needs_a_commit() {
+    let state = create_state();
+    let [mut first, mut second] = [(); 2].map(|()| TestClient::new(&state));
+    first.send_commands(&["EVAL return(redis.call('SETNX',KEYS[1],'x')) 1 a"]);
+    let PendingRequest(_, tag, sink) = wait_for_request(&state).await;
+    second.send_commands(&["EVAL return(redis.call('GETDEL',KEYS[1])) 1 a"]);
+    sink.send(tag, Response::Get(ReadResult::new(None, 0)));
+    let mut key_state = ReadResult::new(None, 0);
+    wait_for_request(&state).await.apply_commit(&mut key_state);
+    assert_eq!(first.wait_for_replies().await, ":1 ");
+    // A round that exceeds its time leaves the second script to the next one.
+    if key_state.value.is_some() {
+        wait_for_request(&state).await.answer_read("x", key_state.version);
+        wait_for_request(&state).await.apply_commit(&mut key_state);
+    }
+    assert_eq!((second.wait_for_replies().await.as_str(), key_state.value), ("$1 x ", None));
+}
+
+#[tokio::test]
+async fn write_in_the_job_of_a_read_only_script_is_unknown_after_its_timeout() {
+    let state = create_state();
+    let mut client = TestClient::new(&state);
+    client.send_commands(&[&READ.replace("EVAL", "EVAL_RO"), INCREMENT]);
+    let job = client.last_job.take().unwrap();
+    assert!(job.calls.len() == 2 && job.begin_commit(&"commit".into()));
+    let replies = client.expire_commands();
+    assert!(replies.starts_with("-UNAVAILABLE"), "{replies}");
+    assert!(replies.contains("-UNKNOWN the write may or may not execute"), "{replies}");
 }
 
 #[tokio::test]

@@ -67,15 +67,16 @@ impl Pipeline {
 
     fn finish_job(&mut self, sequence: u64, outcome: Outcome, max_size: usize, cause: &str) {
         let submission = self.script_submissions.remove(&sequence).expect("the job is submitted");
-        let (job, first_call) = (&submission.0, &submission.0.calls[0]);
-        let keys = first_call.get_queue_keys();
+        let job = &submission.0;
+        let keys = job.calls[0].get_queue_keys();
         self.request_count -= 1;
         for key in keys {
             self.key_queues.get_mut(key).expect("a reserved key has a queue").submission = None;
         }
+        // A job can have both read-only and writing calls, whose errors differ.
         let repeat_response = |response: Response| {
-            let task = Task::Script(first_call.clone());
-            vec![task.format_reply(response, 0); job.calls.len()]
+            let tasks = job.calls.iter().cloned().map(Task::Script);
+            tasks.map(|task| task.format_reply(response.clone(), 0)).collect()
         };
         let mut cause = cause.to_owned();
         let replies: Vec<Reply> = match (outcome, job.withdraw()) {

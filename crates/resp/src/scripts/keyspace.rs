@@ -84,8 +84,9 @@ impl Keyspace {
         Self { entries: entries.collect(), unix_ms: 0 }
     }
 
-    pub fn has_changes(&self) -> bool {
-        self.entries.iter().any(Entry::is_changed)
+    /// Returns whether a command has written a key. That includes an absent key that was created and deleted again.
+    pub fn has_writes(&self) -> bool {
+        self.entries.iter().any(|entry| entry.state.version != entry.read_version)
     }
 
     /// Returns the version that each key has after the commit.

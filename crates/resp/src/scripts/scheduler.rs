@@ -3,8 +3,9 @@
 //! Each set of keys has at most one round at a time, so those scripts never conflict with each other. A job's reply is
 //! linearizable in one of two ways:
 //!
-//! - The round changes a key. Its commit starts after the job has arrived, and checks the version of every key.
-//! - It changes none, and the request that read the keys started after the job had arrived. Later jobs wait for the next read.
+//! - The round writes a key. Its commit starts after the job has arrived, and checks the version of every key. Writes that
+//!   undo each other need it too, because each job's reply depends on those of the others.
+//! - It writes none, and the request that read the keys started after the job had arrived. Later jobs wait for the next read.
 //!
 //! After a conflict, the next round starts from the state that the aborted commit has returned. After a success on contended
 //! keys, the node waits until the other nodes have committed too; see [`Runner::yield_keys`].
@@ -200,7 +201,7 @@ impl Runner {
             return;
         };
         charge.increase_within_budget(reply_size);
-        let needs_commit = is_under_once || changed_keyspace.has_changes();
+        let needs_commit = is_under_once || changed_keyspace.has_writes();
         let (mut participants, mut late_members) = (Vec::new(), Vec::new());
         for (member, replies) in members.drain(..replies.len()).zip(replies) {
             if replies.is_empty() {
