@@ -213,7 +213,10 @@ impl ClusterState {
                     (Some(Ok(report)), epochs)
                 }
                 Err(error)
-                    if error.get_refusal_reason() == Some(RefusalReason::Unauthenticated) =>
+                    if matches!(
+                        error.get_refusal_reason(),
+                        Some(RefusalReason::Unauthenticated | RefusalReason::PermissionDenied)
+                    ) =>
                 {
                     (None, Vec::new())
                 }

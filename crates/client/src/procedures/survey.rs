@@ -158,6 +158,15 @@ impl AdminClient {
                 break (entries, answers);
             }
         };
+        // A node that refuses the token's prefixes is not down, and the survey must not report it so.
+        let is_denied = |error: &&Error| {
+            error.get_refusal_reason() == Some(crate::RefusalReason::PermissionDenied)
+        };
+        if let Some(error) =
+            answers.iter().filter_map(|answer| answer.as_ref().err()).find(is_denied)
+        {
+            return Err(error.clone());
+        }
         let moved_nodes = self.find_moved_nodes(&entries, &answers).await;
         let (nodes, replicas): (Vec<_>, Vec<_>) = (entries.into_iter().zip(answers))
             .map(|(entry, answer)| create_node_report(entry, answer, &moved_nodes))

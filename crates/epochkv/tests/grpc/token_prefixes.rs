@@ -196,6 +196,7 @@ async fn admin_calls_reveal_no_other_key() {
     let client = Client::connect(fixture.options.clone()).await.unwrap();
     assert_eq!(client.list_range_starts(KeyInterval::from_prefix(b"shop/"), 9).await, ["shop/m"]);
     let node = &admin.get_endpoints()[0];
+    assert_denied(admin.survey_cluster().await);
     assert_denied(admin.list_ranges().await);
     assert_denied(admin.get_history("shop/seats").await);
     assert_denied(admin.list_events(9).await);
