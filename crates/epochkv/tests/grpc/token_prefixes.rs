@@ -204,6 +204,11 @@ async fn admin_calls_reveal_no_other_key() {
     assert_denied(node.set_drain_pause(1, true).await);
     assert_denied(node.open_backup(directory.find_route(b"shop/").unwrap().range).await);
 
+    for arguments in [&["cluster", "status"][..], &["cluster", "can-stop", "1"], &["range", "top"]]
+    {
+        let (is_success, output) = fixture.run_cli(arguments).await;
+        assert!(!is_success && output.starts_with("error: refused"), "{arguments:?}: {output}");
+    }
     let input_path = fixture.cluster.get_layout().get_credentials_directory().join("input.csv");
     std::fs::write(input_path, "key,value\nshop/a,1\nshop/z,2\n").unwrap();
     let (is_success, output) = fixture.run_cli(&["import", "input.csv"]).await;

@@ -31,6 +31,7 @@ pub(super) fn hash_token(token: &[u8]) -> [u8; 32] {
 }
 
 pub(super) fn parse_tokens(text: &str) -> Result<EntriesByDigest, String> {
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     let lines = (text.lines().map(str::trim).zip(1..))
         .filter(|(line, _)| !line.is_empty() && !line.starts_with('#'));
     let mut entries = EntriesByDigest::new();
@@ -114,7 +115,7 @@ mod tests {
     #[test]
     fn name_and_prefixes_are_optional() {
         let text = format!(
-            "# comment\r\nadmin {TOKEN}\r\nwrite\t{OTHER_TOKEN} prefix=é=/ name=shop prefix_base64=AP8=\r\n"
+            "\u{feff}# comment\r\nadmin {TOKEN}\r\nwrite\t{OTHER_TOKEN} prefix=é=/ name=shop prefix_base64=AP8=\r\n"
         );
         let entries = parse_tokens(&text).unwrap();
         let [admin, shop] =
