@@ -432,6 +432,21 @@ fn stopped_monotonic_clock_shortens_no_deadline() {
     }
 }
 
+/// The replicas' measurements would hide an early deadline from the other tests.
+#[test]
+fn origin_with_one_wrong_clock_sets_a_deadline_that_needs_no_correction() {
+    const PUT_MS: u64 = 10_001;
+    let slow_wall_clock = create_script(START_MS, Action::SetWallOffset(NodeId(5), -10_000));
+    let stopped_monotonic_clock = inject_fault(PUT_MS - 2_501, &[5], NodeFault::Freeze, 2_500);
+    for fault in [slow_wall_clock, stopped_monotonic_clock] {
+        let put = send_expiring_put(PUT_MS, Expiry::from_ttl_ms(20_000));
+        let report = run_script(LEADER, &[fault, put, poll_key("lock", 29_000..33_000)]);
+        let correction_count = report.load_counters.get_count("deadline_corrected");
+        assert!(correction_count == 0, "Response at the end: {correction_count} corrections");
+        assert_change_time(&report, None, PUT_MS + 20_000..PUT_MS + 22_000);
+    }
+}
+
 /// The end of the pause in [`pause_machine`].
 const RESUME_MS: u64 = 30_000;
 
