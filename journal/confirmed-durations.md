@@ -49,7 +49,9 @@ The correction left a window of about 3 s, and ignored an excess of up to 500 ms
 A comparison now also waits until a majority's clocks were read after the append, which the links' echoes prove. Before, a resumed node that was cut off compared with its old time.
 Measurements are ordered by key instead of by hash, so that a copy can select its range. The bound is therefore in bytes, 64 MiB, which is about 160,000 short keys instead of 262,144.
 
-The expected failure now passes. With the checkpoint's records or the copy's item removed, one new test each fails; the three are mutants too. 900 seeds each of `holds` and `default` passed.
+The expected failure now passes. The replay, the checkpoint's records and the copy's item each have a mutant, which a script catches. 900 seeds each of `holds` and `default` passed.
+My first test of the checkpoint failed only because I had removed the copy's item in the same run. Alone, its mutant survived, and the test was rewritten.
+The measurements also hid three older mutants (`deadline-uses-the-own-clock`, `deadline-trusts-outdated-readings`, `one-member-confirms-a-duration`), which have new scripts.
 `limit_keeps_the_measurement_of_an_early_deadline` uses the new bound, with the same assertions. The cost is one log record of about 40 bytes per deadline, and up to ten syncs per second while deadlines are written. It was not measured by itself.
 
 **What remains:** at the memory bound the smallest excess is dropped, and with only uncompared measurements a new one is not taken. A restored backup has only the logged deadline.

@@ -578,18 +578,43 @@ fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_at_once() {
     );
 }
 
+/// No correction follows these stops, so only the log has the measurements, and further writes truncate it.
 #[test]
-fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_after_a_checkpoint() {
-    let script = [
-        pause_machine(8_000),
-        create_hold(RESUME_MS + 1, 0, 30_000),
-        inject_fault(RESUME_MS + 1_500, &[1, 2, 3], NodeFault::Kill, 300),
-        poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000),
-    ];
-    let mut scenario = create_leg_scenario(LEADER, &script);
-    scenario.settings.max_log_bytes = 1_000;
-    let report = run_passing_scenario(scenario);
-    assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
+fn short_stop_of_both_clocks_shortens_no_deadline_through_a_checkpoint_and_a_restart() {
+    for stop_ms in [400, 450] {
+        let put_ms = RESUME_MS + 1;
+        let fillers =
+            (1..=12).flat_map(|index| send_put(put_ms + 1_000 * index, 2, "filler", 100_000));
+        let script = [
+            pause_machine(stop_ms),
+            send_expiring_put(put_ms, Expiry::from_ttl_ms(20_000)),
+            fillers.collect(),
+            inject_fault(put_ms + 14_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 300),
+            poll_key("lock", put_ms + 18_000..put_ms + 23_000),
+        ];
+        let mut scenario = create_leg_scenario(LEADER, &script);
+        scenario.settings.max_log_bytes = 20_000;
+        let report = run_passing_scenario(scenario);
+        assert_eq!(report.load_counters.get_count("deadline_corrected"), 0);
+        assert_change_time(&report, None, put_ms + 20_000..put_ms + 22_000);
+    }
+}
+
+/// The paused node restarts with the estimates of its old time, and is responsible for the expiry of some keys.
+#[test]
+fn short_stop_of_both_clocks_shortens_no_deadline_although_the_paused_node_restarts() {
+    for (stop_ms, delay_ms) in [(450, 0), (450, 1), (600, 2), (600, 3), (600, 4), (600, 5)] {
+        let put_ms = RESUME_MS + 1 + delay_ms;
+        let script = [
+            pause_machine(stop_ms),
+            send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
+            (0..16).flat_map(|index| create_hold(put_ms, index, 10_000)).collect(),
+            inject_fault(put_ms + 1_000, &[5], NodeFault::Kill, 300),
+            poll_key("lock", put_ms + 8_000..put_ms + 13_000),
+        ];
+        let report = run_script(PinnedProtocol::Dependency, &script);
+        assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+    }
 }
 
 /// The paused node and two emptied ones get the hold in copies, before any replica has compared its measurement.
