@@ -6,6 +6,7 @@ use std::process::{Child, Command};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+use super::proxy::DirectoryProxy;
 use super::runner::{Runner, create_counter_csv, run_command};
 use crate::common;
 
@@ -178,17 +179,24 @@ async fn running_import_repeats_a_block_that_a_rollback_has_lost() {
     assert!(runner.run_line("export", 0).stdout == content.as_bytes(), "records are missing");
 }
 
-#[tokio::test]
+/// The import's directory lacks the split, as it does until its next refresh.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn receipts_cover_the_ranges_of_a_split_during_their_block() {
     let runner = Runner::start(1).await;
+    let node_address = runner.cluster.load_cluster_file().unwrap().nodes.remove(0).grpc;
+    let proxy = DirectoryProxy::start(node_address).await;
     runner.write_file("a.csv", create_counter_csv(RECORD_COUNT));
-    let mut import = runner.create_command("import a.csv --max-rate 10").spawn().unwrap();
+    // After a timeout, the client would ask the node's own address for the directory.
+    let line = format!("import a.csv --max-rate 10 --endpoints {} --timeout 1h", proxy.address);
+    let mut import = runner.create_command(line).spawn().unwrap();
     common::wait_until("the first block starts", async || read_checkpoint(&runner).is_object())
         .await;
+    proxy.stall_directory_calls();
     runner.run_line("range split cap/000030 cap/000060", 0);
     let is_saved = async || read_checkpoint(&runner)["finished_count"].as_u64() > Some(0);
     common::wait_until("the first block ends", is_saved).await;
     import.kill().unwrap();
     import.wait().unwrap();
-    assert_eq!(list_receipts(&runner).len(), 3);
+    let keys = Vec::from_iter(list_receipts(&runner).into_iter().map(|(key, _)| key));
+    assert_eq!(keys, ["cap/000029", "cap/000059", "cap/000099"]);
 }

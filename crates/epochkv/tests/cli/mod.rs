@@ -11,6 +11,7 @@ mod import_export;
 mod import_rollback;
 mod membership_guards;
 mod problem_reports;
+mod proxy;
 mod range;
 mod runner;
 mod salvage;
