@@ -46,10 +46,15 @@ fn create_backup(cluster: &TestCluster) {
     cluster.run_successfully(&format!("backup {}", path.display()));
 }
 
-/// Starts five nodes whose data is partly in snapshots and partly in the log, with a range of each protocol.
+/// Starts five nodes with 500 rows.
 async fn write_data(version: u8) -> TestCluster {
-    let cluster = start_release(version, 5, &["max_log_bytes=262144"]).await;
-    import_rows(&cluster, 500);
+    write_rows(version, 5, 500).await
+}
+
+/// Starts a cluster whose data is partly in snapshots and partly in the log, with a range of each protocol.
+async fn write_rows(version: u8, node_count: u32, row_count: usize) -> TestCluster {
+    let cluster = start_release(version, node_count, &["max_log_bytes=262144"]).await;
+    import_rows(&cluster, row_count);
     cluster.run_successfully("range split cap/00008 cap/00300");
     let protocols = ["multi-paxos", "leaderless", "leaderless-timestamp"];
     for (key, protocol) in LOAD_KEYS.iter().zip(protocols) {
@@ -61,6 +66,8 @@ async fn write_data(version: u8) -> TestCluster {
     cluster.run_successfully(BOOKING);
     cluster.run_successfully(&format!("del {DELETED_KEY}"));
     cluster.run_line("resolve cap/00008 cancelled");
+    // The header takes the place of the deleted key.
+    assert_eq!(read_contents(&cluster)["rows"].as_array().unwrap().len(), row_count);
     cluster
 }
 
@@ -90,6 +97,21 @@ async fn save_under_load(cluster: TestCluster, version: u8, name: &str) {
 async fn record_clusters_under_load() {
     for version in 1..=4 {
         save_under_load(write_data(version).await, version, "under-load").await;
+    }
+}
+
+/// The snapshots of 20,000 rows have several chunks.
+#[tokio::test]
+#[ignore = "it replaces files in testdata"]
+async fn record_large_single_nodes() {
+    for version in 1..=4 {
+        let cluster = write_rows(version, 1, 20_000).await;
+        let booking = format!("add a-load 1 --request-id {}", create_request_id(-60, 86_400));
+        let result = cluster.run_successfully(&booking);
+        let notes =
+            json!({"contents": read_contents(&cluster), "booking": booking, "result": result});
+        create_backup(&cluster);
+        save_recording(&cluster, version, "large-single-node", notes).await;
     }
 }
 

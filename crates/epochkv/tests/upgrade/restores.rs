@@ -1,5 +1,6 @@
 //! Restores of backups that list neither removed nor expired request IDs.
 
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use crate::clock_cluster::{TestCluster, create_request_id};
@@ -51,6 +52,37 @@ async fn no_clock_sets_the_cutoff() {
     target.run_successfully(&source.format_restore_line("backup"));
     target.run_successfully("add generated 1");
     check_removed_ids(&source, &target).await;
+}
+
+/// Earlier releases dated a backup by the clock of their command line.
+#[tokio::test]
+async fn backup_that_is_dated_a_day_ahead_expires_no_new_id() {
+    let mut source = load_source().await;
+    source.offset_s -= DAY_S;
+    let target = source.start_target(1).await;
+    target.run_successfully(&source.format_restore_line("backup"));
+    let request_id = create_request_id(source.offset_s + 1, 600);
+    target.run_successfully(&format!("add own 1 --request-id {request_id}"));
+}
+
+/// A starting node has no time until it hears its peers, and the command line's clock must not replace that.
+#[tokio::test]
+async fn restore_through_a_starting_node_waits_for_the_time_of_the_cluster() {
+    let mut source = load_source().await;
+    let target = Arc::new(source.start_target(3).await);
+    target.local.kill_nodes(&target.nodes).await.unwrap();
+    target.local.start_nodes(&target.nodes[..1]).await.unwrap();
+    // The command line's clock and its cutoff are a day ahead.
+    source.offset_s += DAY_S;
+    target.set_client_offset(source.offset_s);
+    let (client, line) = (target.clone(), source.format_restore_line("backup") + " --timeout 1m");
+    let restore = tokio::task::spawn_blocking(move || client.run_line(&line));
+    // The result is the same if the restore starts later, but the test then misses the case.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    target.local.start_nodes(&target.nodes[1..]).await.unwrap();
+    let (status, output) = restore.await.unwrap();
+    let is_refused = status == 3 && output.to_string().contains("is after the cluster's time");
+    assert!(is_refused, "{status}: {output}");
 }
 
 #[tokio::test]

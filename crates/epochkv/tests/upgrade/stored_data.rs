@@ -26,7 +26,6 @@ pub fn read_contents(cluster: &TestCluster) -> Value {
     cluster.run_successfully(&format!("export -o {}", path.display()));
     let export = std::fs::read_to_string(path).unwrap();
     let rows = Vec::from_iter(export.lines().filter(|row| !row.contains("-load")));
-    assert_eq!(rows.len(), 500);
     json!({"booking": booking, "rows": rows})
 }
 
@@ -107,6 +106,46 @@ test_recording!(format_2, 2, "under-load");
 test_recording!(format_3, 3, "under-load");
 test_recording!(format_3_of_release_0_3_0, 3, "unfinished-upgrade");
 test_recording!(format_4, 4, "under-load");
+
+/// Checks the 20,000 rows of `source`, and the result of its request ID with a lifetime.
+fn check_large_contents(source: &RecordedCluster, cluster: &TestCluster, version: u8) {
+    let contents = read_contents(cluster);
+    assert_eq!(contents["rows"].as_array().unwrap().len(), 20_000, "format {version}");
+    assert!(contents == source.notes["contents"], "the contents of format {version} differ");
+    assert_eq!(cluster.run_successfully(source.get_note("booking")), source.notes["result"]);
+    assert_eq!(cluster.run_successfully("get a-load")["value"], "1", "format {version}");
+}
+
+/// No peer can supply what the only node has misread.
+#[tokio::test]
+async fn large_data_directory_of_a_single_node_opens_whole() {
+    for version in 1..=4 {
+        let cluster = RecordedCluster::load(version, "large-single-node", &[]).await;
+        // The second start reads the records of both releases.
+        for _ in 0..2 {
+            cluster.restart_nodes(0).await;
+            let counters = cluster.get_status(cluster.nodes[0]).await.counters;
+            assert!(counters.contains_key("boot_trusted"), "format {version}: {counters:?}");
+            check_large_contents(&cluster, &cluster, version);
+            cluster.wait_for_rise().await;
+        }
+        let result = cluster.run_successfully(&format!("put {DELETED_KEY} 1"));
+        assert_eq!(result["version"], 3, "the tombstone has kept version 2");
+        let log_path = cluster.local.get_layout().get_log_path(cluster.nodes[0]);
+        let log = std::fs::read_to_string(log_path).unwrap();
+        assert_eq!(log.contains("upgrade all of them"), version < 4, "{log}");
+    }
+}
+
+#[tokio::test]
+async fn large_backup_restores_whole() {
+    for version in 1..=4 {
+        let source = RecordedCluster::load(version, "large-single-node", &[]).await;
+        let target = source.start_target(1).await;
+        target.run_successfully(&source.format_restore_line("backup"));
+        check_large_contents(&source, &target, version);
+    }
+}
 
 /// Snapshots of the first release name no writer. They must not make an intact directory unverified.
 #[tokio::test]
