@@ -68,3 +68,20 @@ fn ranges_continue_without_the_only_node_whose_checkpoints_are_slow() {
     assert_eq!(cluster.get_counter(2, "node_slow"), 1);
     assert!(run_load(&mut cluster, 100) > 90);
 }
+
+/// A checkpoint waits for an arriving snapshot, so the log grows although the disk keeps up.
+#[test]
+fn node_whose_checkpoint_waits_for_an_arriving_snapshot_is_not_slow() {
+    let mut cluster = start_cluster();
+    run_load(&mut cluster, 40);
+    // Each range has 1.25 MB, so the rebuild lasts beyond the load.
+    cluster.settings.transfer_bytes_per_s = 250_000;
+    (0..3).for_each(|index| _ = cluster.start_node(index));
+    cluster.run_for(10);
+    cluster.machines[2] = Default::default();
+    cluster.start_node(2);
+    cluster.run_for(15);
+    run_load(&mut cluster, 400);
+    assert_ne!(cluster.get_counter(2, "log_backlog_limits_writes"), 0);
+    assert_eq!(cluster.get_counter(2, "node_slow"), 0);
+}
