@@ -257,6 +257,42 @@ async fn shutdown_does_not_separate_the_errors_of_a_key() {
     }
 }
 
+/// The writes beyond `max_command_count` are still in the input buffer when the first ones fail.
+#[tokio::test(start_paused = true)]
+async fn shutdown_refuses_the_writes_of_a_failed_key_above_the_command_limit() {
+    for max_command_count in [100, 2] {
+        let mut connection = TestConnection::with_command_limit(max_command_count);
+        let commands = format!("SET a 0\r\n{}", "ONCE x DEL a\r\nDEL a\r\n".repeat(5));
+        let (_, tag, sink) = connection.submit_commands(&commands).await.remove(0);
+        connection.shutdown.cancel();
+        connection.run_connection(Duration::from_millis(10)).await;
+        sink.send(tag, Response::Refused(Refusal::Unavailable));
+        connection.run_connection(Duration::from_millis(200)).await;
+        assert!(
+            connection.node.take_requests().is_empty(),
+            "max_command_count {max_command_count}"
+        );
+        let codes = [(); 11].map(|()| connection.read_error_code());
+        assert_eq!(codes, [REFUSED_WRITE; 11], "max_command_count {max_command_count}");
+        assert_eq!(connection.read_error_code(), "", "the connection is closed");
+    }
+}
+
+/// A partial command is always buffered, as on a connection that many callers share.
+#[tokio::test(start_paused = true)]
+async fn key_is_usable_after_a_failure_although_the_input_is_never_empty() {
+    let mut connection = TestConnection::new();
+    let mut requests = connection.submit_commands("SET a 1\r\nSET a").await;
+    for _ in 0..3 {
+        let (_, tag, sink) = requests.pop().expect("the next write reaches the node");
+        sink.send(tag, Response::Refused(Refusal::Unavailable));
+        connection.run_connection(Duration::from_millis(10)).await;
+        assert!(connection.has_unread_reply(), "the error does not wait for the partial command");
+        assert_eq!(connection.read_error_code(), REFUSED_WRITE);
+        requests = connection.submit_commands(" 1\r\nSET a").await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn shutdown_awaits_the_close_of_a_client_with_earlier_errors_of_a_pipeline() {
     for (commands, awaits_close) in [("SET a 1\r\n", false), ("SET a 1\r\nSET a 2\r\n", true)] {
