@@ -52,6 +52,6 @@ Of 46 generated variants of a CSV file, that newly refuses three: no final line 
 
 - A file that is cut at a line end has the bytes of a complete, shorter file. Only `--expect-records` distinguishes them.
 - A copy of the cluster from after the interruption has every receipt. Only `cluster_name` distinguishes it, so the [review](review-of-import-and-id-lifetime.md) restored that rule.
-- A block right after a split can still store one receipt for all parts.
+- While the configuration log does not answer, the receipts follow the client's directory, which can lack a split of the last second.
 - A running import misses a rollback that loses only writes of its current block.
 - The test of a partial rollback rolls back all three ranges and stores two receipts again. No test rolls back one of several sets of replicas.

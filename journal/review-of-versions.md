@@ -9,7 +9,7 @@ A model that wrote none of the six changes did this review. An API outage took 2
 | Payload tag 5 treated a symptom. The retry of seed 1496 had been sent to the next leader before the closing that removed its record. | With the tag deleted, seed 1496 of `late-commands` fails, and passes once such a retry waits for the closing. | Fixed, also on reopened keys. The script gives 4 for 2 without the fix. Its first form had a future cutoff, so no retry was early; that form was landed failing, and replaced. |
 | An unrecorded move, or a move of the configuration log, with a rollback of one current and one former member | Two scripts end in `Divergence`. | Fixed from version 5: the sealer asks the move's targets. Waiting for an operator instead would have stalled every moving range after a power loss. |
 | An import missed a rollback within its block | The receipts of the block's start survive it. | It repeats the block after a restart of its endpoint. Rereading every record would double the cost, and a rollback can follow that too. The test fails without the repetition. |
-| One receipt stood for the parts of a fresh split | The earlier review's count; not reproduced here | Receipts follow the recorded ranges. **Its test also passes without this change**, because the client's directory catches up within that test's block. |
+| One receipt stood for the parts of a fresh split | The earlier review's count; not reproduced here | Receipts follow the recorded ranges. **Its test also passes without this change**, because the client's directory catches up within that test's block. A [later review](review-of-dropped-tests.md) repaired the test. |
 | The fence hid the mutant `late-attempt-executes-after-a-removal` | It refuses the late attempt first. | Two scripts now reopen the key, and give 2 for 1 with the mutant. |
 | `announce_lost_members` had no test | No quorum of this release uses it, and it let a sealer of 0.3.0 use the weaker one. | Deleted |
 

@@ -66,7 +66,7 @@ async fn write_rows(version: u8, node_count: u32, row_count: usize) -> TestClust
     cluster.run_successfully(BOOKING);
     cluster.run_successfully(&format!("del {DELETED_KEY}"));
     cluster.run_line("resolve cap/00008 cancelled");
-    // The header takes the place of the deleted key.
+    // The export has a header, and lacks the deleted key.
     assert_eq!(read_contents(&cluster)["rows"].as_array().unwrap().len(), row_count);
     cluster
 }
@@ -100,7 +100,6 @@ async fn record_clusters_under_load() {
     }
 }
 
-/// The snapshots of 20,000 rows have several chunks.
 #[tokio::test]
 #[ignore = "it replaces files in testdata"]
 async fn record_large_single_nodes() {
