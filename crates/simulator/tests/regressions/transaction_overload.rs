@@ -110,6 +110,19 @@ fn half_of_the_capacity_is_not_refused() {
     assert_eq!(result_count, script.concat().len());
 }
 
+#[test]
+fn gradual_rise_to_nine_tenths_of_the_capacity_is_not_refused() {
+    let send_step = |(index, percent): (u64, u64)| {
+        let start_ms = LOAD_START_MS + index * 1_000;
+        send_bookings(start_ms..start_ms + 1_000, CAPACITY_PER_S * percent / 100)
+    };
+    let script = Vec::from_iter((0..).zip([30, 45, 60, 70, 80, 90, 90, 90, 90]).map(send_step));
+    let latencies_ms = list_latencies_ms(&run_load(&script), 0..u64::MAX);
+    assert_eq!(latencies_ms.len(), script.concat().len());
+    let p99_ms = latencies_ms[latencies_ms.len() * 99 / 100];
+    assert!(p99_ms < 500, "p99_ms {p99_ms}");
+}
+
 /// Runs `bookings` beside the expiry of all holds, and requires that each hold has returned its unit once by `end_ms`.
 fn run_mass_expiry(bookings: Script, end_ms: u64) -> RunReport {
     let check = create_script(end_ms, Action::CheckValue("leg", "4000"));
