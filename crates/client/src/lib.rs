@@ -28,6 +28,7 @@ mod node_client;
 mod options;
 mod procedures;
 pub mod proto;
+mod read_shedder;
 mod request;
 mod request_clock;
 mod scan;
@@ -56,6 +57,7 @@ pub use procedures::{
     NodeReport, RangeReport, Survey, Verification, VerificationFailure, WaitOptions,
 };
 pub use proto::{FaultRules, ProcessUsage, WatchEvent};
+pub use read_shedder::ReadShedder;
 pub use request::{
     Completion, CompletionReceiver, CompletionSink, Reply, Request, Submission,
     create_completion_channel, create_request_id, get_unix_ms,

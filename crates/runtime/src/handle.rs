@@ -12,6 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use super::large_writes::LargeWrites;
+use super::request_queue::RequestQueue;
 use super::responses::{self, Caller, ResponseReceiver, ResponseSink};
 use super::{ClientMemory, MemoryBudget};
 use crate::request_metrics::RequestMetrics;
@@ -22,12 +23,6 @@ pub const CORE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A cycle takes large writes until they reach this size, so that it stays short.
 const MAX_WRITE_BYTES_PER_CYCLE: usize = 4 << 20;
-
-/// The most requests of one submission that count as a light client's.
-const MAX_LIGHT_REQUEST_COUNT: usize = 64;
-
-/// The most requests of light clients that pass the others. Further ones wait with those.
-const MAX_LIGHT_QUEUE_LENGTH: usize = 768;
 
 /// The largest count of calls that wait for the core thread. Further callers wait for a permit.
 const MAX_QUEUED_CALLS: usize = 64;
@@ -48,9 +43,7 @@ pub struct Inputs {
 
 #[derive(Default)]
 struct Queue {
-    requests: VecDeque<(Request, Caller)>,
-    /// The requests of clients that have few, which do not wait behind a greedy client's.
-    light_requests: VecDeque<(Request, Caller)>,
+    requests: RequestQueue,
     large_writes: LargeWrites,
     job_results: Vec<JobResult>,
     calls: Vec<Call>,
@@ -63,38 +56,24 @@ struct Queue {
 }
 
 impl Queue {
-    fn get_length(&self) -> usize {
-        self.requests.len() + self.light_requests.len()
-    }
-
     /// Returns whether the core thread would take nothing.
     fn is_empty(&self) -> bool {
         let has_large_write = !self.large_writes.is_empty() && self.intake.large_write_bytes > 0;
-        (self.intake.request_count == 0 || (self.get_length() == 0 && !has_large_write))
+        (self.intake.request_count == 0 || (self.requests.get_length() == 0 && !has_large_write))
             && self.job_results.is_empty()
             && self.calls.is_empty()
             && !self.has_event
     }
 
-    /// Returns whether `request_count` requests for `sink` may pass the others.
-    fn is_light_submission(&self, request_count: usize, sink: &ResponseSink) -> bool {
-        request_count <= MAX_LIGHT_REQUEST_COUNT
-            && self.light_requests.len() < MAX_LIGHT_QUEUE_LENGTH
-            && sink.is_light()
+    fn admit_request(&mut self, request: &Request, sink: &ResponseSink) -> bool {
+        self.requests.admit_request(request, sink.get_client_id(), self.intake)
     }
 
-    fn admit_request(&self, request: &Request, is_light: bool) -> bool {
-        is_light || self.intake.admits_to_queue(request, self.requests.len())
-    }
-
-    fn push_request(&mut self, request: Request, is_light: bool, caller: Caller) {
-        if LargeWrites::is_large_write(&request) {
-            return self.large_writes.push_write(request, caller);
+    fn push_request(&mut self, request: Request, caller: Caller) {
+        match LargeWrites::is_large_write(&request) {
+            true => self.large_writes.push_write(request, caller),
+            false => self.requests.push_request(request, caller),
         }
-        if is_light {
-            return self.light_requests.push_back((request, caller));
-        }
-        self.requests.push_back((request, caller));
     }
 
     /// Moves large writes to `requests` until they reach the node's intake or a cycle's share, and returns their count.
@@ -108,17 +87,6 @@ impl Queue {
             requests.push(write);
         }
         count
-    }
-
-    /// Moves up to `count` requests to `requests`, of which light clients get at least half. Abandoned reads end here.
-    fn take_requests(&mut self, requests: &mut Vec<(Request, Caller)>, count: usize) {
-        let light_count = self.light_requests.len().min(count - self.requests.len().min(count / 2));
-        let other_count = self.requests.len().min(count - light_count);
-        let taken =
-            self.light_requests.drain(..light_count).chain(self.requests.drain(..other_count));
-        requests.extend(
-            taken.filter(|(request, caller)| request.has_effect() || !caller.sink.is_abandoned()),
-        );
     }
 }
 
@@ -190,12 +158,11 @@ impl NodeHandle {
     ) {
         let (requests, submitted_at) = (requests.into_iter(), Instant::now());
         self.update_queue(|queue| {
-            let is_light = queue.is_light_submission(requests.len(), sink);
             for (tag, request) in requests {
                 let is_query = matches!(request, Request::Query(_));
                 let caller = Caller { sink: sink.clone(), tag, submitted_at, is_query };
-                match queue.admit_request(&request, is_light) {
-                    true => queue.push_request(request, is_light, caller),
+                match queue.admit_request(&request, sink) {
+                    true => queue.push_request(request, caller),
                     false => self.refuse_request(caller, Refusal::Saturated, submitted_at),
                 }
             }
@@ -211,12 +178,8 @@ impl NodeHandle {
         let now = Instant::now();
         let is_expired = |caller: &Caller| caller.submitted_at < cutoff;
         let refuse = |caller| self.refuse_request(caller, Refusal::Unavailable, now);
-        let Queue { requests, light_requests, large_writes, .. } = &mut *self.0.queue.lock();
-        for requests in [requests, light_requests] {
-            while let Some((_, caller)) = requests.pop_front_if(|(_, caller)| is_expired(caller)) {
-                refuse(caller);
-            }
-        }
+        let Queue { requests, large_writes, .. } = &mut *self.0.queue.lock();
+        requests.remove_oldest(is_expired, refuse);
         large_writes.remove_oldest(is_expired, refuse);
     }
 
@@ -228,13 +191,11 @@ impl NodeHandle {
     ) {
         let submitted_at = Instant::now();
         self.update_queue(|queue| {
-            let is_light = queue.is_light_submission(requests.len(), sink);
             while let Some((tag, request)) =
-                requests.pop_front_if(|(_, request)| queue.admit_request(request, is_light))
+                requests.pop_front_if(|(_, request)| queue.admit_request(request, sink))
             {
                 queue.push_request(
                     request,
-                    is_light,
                     Caller { sink: sink.clone(), tag, submitted_at, is_query: false },
                 );
             }
@@ -408,11 +369,11 @@ impl NodeHandle {
             });
             count -= queue.take_large_writes(&mut inputs.requests, now);
         }
-        queue.take_requests(&mut inputs.requests, count);
+        queue.requests.take_requests(&mut inputs.requests, count);
         std::mem::swap(&mut queue.job_results, &mut inputs.job_results);
         std::mem::swap(&mut queue.calls, &mut inputs.calls);
         (queue.is_core_waiting, queue.has_event) = (false, false);
-        queue.get_length()
+        queue.requests.get_length()
     }
 
     fn update_queue(&self, update: impl FnOnce(&mut Queue)) {
@@ -452,52 +413,82 @@ impl NodeHandle {
 
 #[cfg(test)]
 mod tests {
+    use epochkv_kv::{Command, Operation};
+
     use super::*;
 
-    fn create_channel() -> (ResponseSink, ResponseReceiver) {
-        NodeHandle::create_response_channel(&MemoryBudget::new(0).create_account())
+    const CYCLE_REQUEST_COUNT: usize = 768;
+    const INTAKE: Intake = Intake {
+        request_count: CYCLE_REQUEST_COUNT,
+        large_write_bytes: 0,
+        max_queue_length: 4 * CYCLE_REQUEST_COUNT,
+        max_read_queue_length: 2 * CYCLE_REQUEST_COUNT,
+        min_cycle_interval_us: 0,
+    };
+
+    fn create_read() -> Request {
+        Request::Get("key".into())
     }
 
-    const CYCLE_REQUEST_COUNT: usize = 768;
+    fn create_write() -> Request {
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        Request::Write(Command { key: "key".into(), request_id: "id".into(), operation })
+    }
 
-    /// Returns a read, and a full queue with two cycles' shares of it.
-    fn create_backlog(sink: &ResponseSink, submitted_at: Instant) -> (Request, Queue) {
-        let intake = Intake { max_queue_length: 2 * CYCLE_REQUEST_COUNT, ..Intake::default() };
-        let (request, mut queue) =
-            (Request::Get("key".into()), Queue { intake, ..Queue::default() });
-        for tag in 0..2 * CYCLE_REQUEST_COUNT as u64 {
-            queue.push_request(
-                request.clone(),
-                false,
-                Caller { sink: sink.clone(), tag, submitted_at, is_query: false },
-            );
-        }
-        (request, queue)
+    fn create_overloaded_node() -> NodeHandle {
+        let node = NodeHandle::create_without_core();
+        node.take_inputs(&mut Inputs::default(), INTAKE);
+        node
+    }
+
+    /// Submits `requests` on a new connection, with `tag`. Returns the connection, and the count of refusals.
+    fn submit_requests(
+        node: &NodeHandle,
+        tag: u64,
+        requests: Vec<Request>,
+    ) -> (ResponseReceiver, usize) {
+        let memory = node.get_memory_budget().create_account();
+        let _charge =
+            memory.create_charge(requests.len() * crate::REQUEST_OVERHEAD, crate::Awaited::Node);
+        let (sink, mut receiver) = NodeHandle::create_response_channel(&memory);
+        node.submit(requests.into_iter().map(|request| (tag, request)), &sink);
+        let refusal_count = receiver.take_available().len();
+        (receiver, refusal_count)
     }
 
     #[test]
-    fn light_client_passes_a_full_queue() {
-        let (start, (sink, _receiver)) = (Instant::now(), create_channel());
-        let (request, mut queue) = create_backlog(&sink, start);
-        assert!(!queue.admit_request(&request, false));
-        assert!(queue.admit_request(&request, true));
-        queue.push_request(
-            request,
-            true,
-            Caller { sink, tag: u64::MAX, submitted_at: start, is_query: false },
-        );
-        let mut requests = Vec::new();
-        queue.take_requests(&mut requests, CYCLE_REQUEST_COUNT);
-        assert_eq!((requests[0].1.tag, requests.len()), (u64::MAX, CYCLE_REQUEST_COUNT));
+    fn client_within_its_share_passes_a_full_queue() {
+        for request_count in [1, CYCLE_REQUEST_COUNT / 2] {
+            let node = create_overloaded_node();
+            let (_greedy, refusal_count) = submit_requests(&node, 0, vec![create_write(); 10_000]);
+            assert_eq!(refusal_count, 10_000 - INTAKE.max_queue_length);
+            let (_modest, refusal_count) =
+                submit_requests(&node, 1, vec![create_read(); request_count]);
+            assert_eq!(refusal_count, 0);
+            let mut inputs = Inputs::default();
+            node.take_inputs(&mut inputs, INTAKE);
+            let taken_count = inputs.requests.iter().filter(|(_, caller)| caller.tag == 1).count();
+            assert_eq!((taken_count, inputs.requests.len()), (request_count, CYCLE_REQUEST_COUNT));
+        }
+    }
+
+    #[test]
+    fn reads_are_refused_before_writes_and_keep_an_eighth() {
+        let node = create_overloaded_node();
+        let mut requests = vec![create_read(); INTAKE.max_read_queue_length];
+        requests.extend((0..700).flat_map(|_| [create_write(), create_read(), create_read()]));
+        let (_receiver, refusal_count) = submit_requests(&node, 0, requests);
+        assert_eq!(refusal_count, 1_400 - 100);
+        let taken = node.take_requests();
+        assert_eq!(taken.iter().filter(|(request, ..)| request.has_effect()).count(), 700);
     }
 
     #[test]
     fn abandoned_reads_do_not_reach_the_node() {
-        let (sink, receiver) = create_channel();
-        let (_, mut queue) = create_backlog(&sink, Instant::now());
-        drop(receiver);
-        let mut requests = Vec::new();
-        queue.take_requests(&mut requests, CYCLE_REQUEST_COUNT);
-        assert_eq!((requests.len(), queue.requests.len()), (0, CYCLE_REQUEST_COUNT));
+        let node = create_overloaded_node();
+        drop(submit_requests(&node, 0, vec![create_read(); 2 * CYCLE_REQUEST_COUNT]));
+        let mut inputs = Inputs::default();
+        let queue_length = node.take_inputs(&mut inputs, INTAKE);
+        assert_eq!((inputs.requests.len(), queue_length), (0, CYCLE_REQUEST_COUNT));
     }
 }

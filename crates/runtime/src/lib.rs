@@ -30,6 +30,7 @@ mod memory_purger;
 mod peer_sockets;
 mod recovery_progress;
 pub mod request_metrics;
+mod request_queue;
 mod responses;
 mod schedule;
 mod stall_expiry;

@@ -57,11 +57,6 @@ impl ResponseSink {
         self.0.memory.get_id()
     }
 
-    /// Returns whether the connection holds so little that it cannot be the cause of an overload.
-    pub(super) fn is_light(&self) -> bool {
-        !self.0.memory.exceeds_allowance()
-    }
-
     /// Notes that the client gets its responses in the order of its requests.
     pub fn set_ordered(&self) {
         self.0.is_ordered.store(true, Ordering::Relaxed);

@@ -17,7 +17,7 @@ use tower::ServiceExt;
 
 use super::{Event, send_window::SendWindow};
 use crate::{
-    Error, Refusal, RefusalReason,
+    Error, ReadShedder, Refusal, RefusalReason,
     proto::{self, RequestBatch, ResponseBatch, key_value_client::KeyValueClient},
     transport::{Connector, MAX_RESPONSE_SIZE},
 };
@@ -31,6 +31,9 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The count of batches between the queue and the socket.
 const CHANNEL_CAPACITY: usize = 32;
+/// A shedding queue admits reads up to the count of requests in flight divided by this. It then holds a fraction of a round
+/// trip, and writes have the rest of the longest wait.
+const IN_FLIGHT_PER_QUEUED_READ: usize = 4;
 /// The size above which no further request joins a batch.
 const TARGET_BATCH_SIZE: usize = 512 << 10;
 /// The largest size of a request's field number and length in a batch.
@@ -106,7 +109,10 @@ pub(super) struct NodeConnection {
     open_duration: Duration,
     /// The requests that were sent on the open stream and have no response.
     unanswered_count: usize,
+    /// That count after the latest flush. Responses arrive in batches, which lower it until the next one.
+    flushed_count: usize,
     window: SendWindow,
+    read_shedder: ReadShedder,
     /// Set while the node is suspected: the time of the next probe.
     probe_at: Option<Instant>,
     last_result_at: Option<Instant>,
@@ -129,7 +135,9 @@ impl NodeConnection {
             state: State::Closed,
             open_duration: OPEN_TIMEOUT,
             unanswered_count: 0,
+            flushed_count: 0,
             window: SendWindow::default(),
+            read_shedder: ReadShedder::default(),
             probe_at: None,
             last_result_at: None,
             last_response_at: None,
@@ -162,7 +170,7 @@ impl NodeConnection {
 
     /// Records a refusal because the node's queue is full.
     pub(super) fn record_saturation(&mut self, now: Instant) {
-        self.window.record_refusal(self.unanswered_count, now);
+        self.window.record_refusal(self.flushed_count.saturating_sub(1), now);
     }
 
     fn is_saturated(&self, now: Instant) -> bool {
@@ -178,6 +186,17 @@ impl NodeConnection {
     pub(super) fn is_full(&self, now: Instant) -> bool {
         let count = self.unanswered_count + self.queue.len();
         self.is_shedding || self.window.get_limit(now).is_some_and(|limit| count >= limit)
+    }
+
+    /// Returns whether a request may join the queue. Under lasting overload, reads leave most of the queue to writes.
+    pub(super) fn admit_request(&mut self, is_read: bool) -> bool {
+        if !is_read {
+            self.read_shedder.record_write();
+            return true;
+        }
+        !self.is_shedding
+            || self.queue.len() < self.flushed_count / IN_FLIGHT_PER_QUEUED_READ
+            || self.read_shedder.admit_read()
     }
 
     /// Returns whether no request at all has had a result for `duration`.
@@ -276,6 +295,7 @@ impl NodeConnection {
                     let max_length = limits.max_length.min(window_limit - self.unanswered_count);
                     let batch = take_batch(&mut self.queue, BatchLimits { max_length, ..limits });
                     self.unanswered_count += batch.requests.len();
+                    self.flushed_count = self.unanswered_count;
                     permit.send(batch);
                 }
                 State::Opening | State::Closing => break,

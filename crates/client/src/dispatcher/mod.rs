@@ -277,7 +277,11 @@ impl Dispatcher {
         }
         if let Some(index) = index {
             pending.record_attempt(index, self.now);
-            self.router.connections[index].queue.push_back(request);
+            let connection = &mut self.router.connections[index];
+            if !connection.admit_request(pending.request.find_request_id().is_none()) {
+                return self.refuse_congested_attempt(index, tag);
+            }
+            connection.queue.push_back(request);
         }
         self.needs_flush = true;
         // Later hedges wait longer, so that a stalled range does not multiply the load.
@@ -541,12 +545,12 @@ impl Dispatcher {
                 return;
             }
             self.router.connections[index].queue.pop_front();
-            let message = "the connection has as many requests in flight as its node accepts";
-            self.handle_failure(
-                index,
-                tag,
-                Refusal::new(RefusalReason::Overloaded, message).into(),
-            );
+            self.refuse_congested_attempt(index, tag);
         }
+    }
+
+    fn refuse_congested_attempt(&mut self, index: ConnectionIndex, tag: u64) {
+        let message = "the connection has as many requests in flight as its node accepts";
+        self.handle_failure(index, tag, Refusal::new(RefusalReason::Overloaded, message).into());
     }
 }

@@ -298,6 +298,50 @@ fn saturated_node_gets_further_requests_only_as_it_answers() {
 }
 
 #[test]
+fn refusal_behind_a_batch_of_results_lowers_the_window_by_one() {
+    let mut harness = Harness::new();
+    exhaust_retry_budget(&mut harness);
+    harness.dispatcher.router.connections[1].mark_suspected(harness.dispatcher.now);
+    (0..100).for_each(|_| harness.submit(create_write()));
+    let sent = harness.advance_time(Duration::ZERO);
+    sent[..70].iter().for_each(|attempt| harness.respond(attempt, RESULT));
+    harness.respond(&sent[99], epochkv_api::Refusal::Saturated);
+    (0..200).for_each(|_| harness.submit(create_write()));
+    assert_eq!(harness.advance_time(CONGESTION_DELAY).len(), 70);
+}
+
+#[test]
+fn lasting_overload_refuses_reads_before_writes() {
+    const STEP: Duration = Duration::from_millis(20);
+    let mut harness = Harness::new();
+    exhaust_retry_budget(&mut harness);
+    harness.dispatcher.router.connections[1].mark_suspected(harness.dispatcher.now);
+    // The node answers 100 requests per step and holds 1,000. Each step offers 60 writes and 240 reads.
+    let mut node_queue = std::collections::VecDeque::new();
+    let (mut write_count, mut read_count) = (0, 0);
+    for step in 0..400 {
+        for _ in 0..60 {
+            harness.submit(create_write());
+            (0..4).for_each(|_| harness.submit(Request::Get("key".into())));
+        }
+        for attempt in harness.advance_time(STEP) {
+            match node_queue.len() < 1_000 && attempt.0 == 0 {
+                true => node_queue.push_back(attempt),
+                false => harness.respond(&attempt, epochkv_api::Refusal::Saturated),
+            }
+        }
+        for attempt in node_queue.drain(..node_queue.len().min(100)) {
+            let is_read = matches!(attempt.1.operation, Some(proto::request::Operation::Get(_)));
+            let reply = if is_read { Reply::Get(ReadResult::new(None, 0)) } else { RESULT };
+            harness.respond(&attempt, reply);
+            *(if is_read { &mut read_count } else { &mut write_count }) += u32::from(step >= 300);
+        }
+    }
+    assert!(write_count >= 6_000 * 9 / 10, "write_count {write_count}, read_count {read_count}");
+    assert_eq!(write_count + read_count, 10_000);
+}
+
+#[test]
 fn large_write_is_hedged_only_past_a_silent_node() {
     let mut harness = Harness::new();
     let value = vec![0; MAX_HEDGED_WRITE_SIZE].into();

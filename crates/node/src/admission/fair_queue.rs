@@ -32,6 +32,16 @@ impl<C: Copy + Eq + Hash, T> FairQueue<C, T> {
         self.length == 0
     }
 
+    /// Returns the count of the items of `client`.
+    pub fn get_client_length(&self, client: C) -> usize {
+        self.queues.get(&client).map_or(0, VecDeque::len)
+    }
+
+    /// Returns the count of the clients that have an item.
+    pub fn get_client_count(&self) -> usize {
+        self.turns.len()
+    }
+
     /// Adds `item` behind the other items of `client`.
     pub fn push_back(&mut self, client: C, item: T) {
         self.add_to_queue(client).push_back(item);
@@ -57,15 +67,27 @@ impl<C: Copy + Eq + Hash, T> FairQueue<C, T> {
 
     /// Removes the first item of the client whose turn it is, and ends that turn.
     pub fn pop_front(&mut self) -> Option<T> {
-        let client = self.turns.pop_front()?;
-        let queue = self.queues.get_mut(&client).expect("a client with a turn has a queue");
-        let item = queue.pop_front();
-        self.length -= 1;
-        match queue.is_empty() {
-            true => _ = self.queues.remove(&client),
-            false => self.turns.push_back(client),
+        let mut first = None;
+        self.pop_items(1, |item| first = Some(item));
+        first
+    }
+
+    /// Removes up to `max_count` items, an equal count from each client that has enough, and passes them to `take`.
+    pub fn pop_items(&mut self, mut max_count: usize, mut take: impl FnMut(T)) {
+        while max_count > 0 && !self.is_empty() {
+            let turn_length = (max_count / self.turns.len()).max(1);
+            for _ in 0..self.turns.len().min(max_count) {
+                let client = self.turns.pop_front().expect("each client has one turn per round");
+                let queue = self.queues.get_mut(&client).expect("a client with a turn has a queue");
+                let count = queue.len().min(turn_length);
+                queue.drain(..count).for_each(&mut take);
+                (self.length, max_count) = (self.length - count, max_count - count);
+                match queue.is_empty() {
+                    true => _ = self.queues.remove(&client),
+                    false => self.turns.push_back(client),
+                }
+            }
         }
-        item
     }
 
     /// Removes each client's first items while `is_expired` holds, and passes them to `refuse`.

@@ -56,6 +56,8 @@ pub struct Intake {
     pub large_write_bytes: usize,
     /// The length of the queue from which ordinary requests are refused.
     pub max_queue_length: usize,
+    /// The length of the queue from which reads yield to writes.
+    pub max_read_queue_length: usize,
     /// The shortest time between the starts of two cycles, unless the queue has more than one cycle may take.
     pub min_cycle_interval_us: u64,
 }
@@ -67,6 +69,7 @@ impl Default for Intake {
             request_count: cycle_size::MAX_COUNT,
             large_write_bytes: 0,
             max_queue_length: queue_limit::MIN_BURST_LENGTH,
+            max_read_queue_length: queue_limit::MIN_BURST_LENGTH,
             min_cycle_interval_us: 0,
         }
     }
@@ -171,6 +174,7 @@ impl Admission {
             request_count: self.get_room(load).min(self.cycle_size.get_count()),
             large_write_bytes,
             max_queue_length: self.queue_limit.get_max_length(now_us),
+            max_read_queue_length: self.queue_limit.get_max_read_length(now_us),
             min_cycle_interval_us: if self.is_limiting() { LIMITED_CYCLE_INTERVAL_US } else { 0 },
         }
     }

@@ -6,9 +6,11 @@ pub(super) const MIN_BURST_LENGTH: usize = 65_536;
 const MAX_BURST_DURATION_US: u64 = 2_000_000;
 /// A backlog of a quarter of that duration is overload if it holds this many seconds of admissions.
 const MAX_BURST_WAIT_S: f64 = 1.0;
-/// Under overload the queue holds this many seconds of admissions, and at least [`MIN_OVERLOAD_LENGTH`] requests.
+/// Under overload reads are refused from this many seconds of admissions, but not below [`MIN_OVERLOAD_LENGTH`] requests.
 const OVERLOAD_WAIT_S: f64 = 0.1;
 const MIN_OVERLOAD_LENGTH: usize = 1_024;
+/// Under overload writes are refused from this multiple of that length.
+const WRITE_LENGTH_FACTOR: usize = 2;
 /// How long overload lasts after its backlog, which the refusals remove.
 const HOLD_DURATION_US: u64 = 1_000_000;
 /// The time over which the rate of admissions is averaged.
@@ -56,6 +58,11 @@ impl QueueLimit {
     }
 
     pub fn get_max_length(&self, now_us: u64) -> usize {
+        let factor = if self.is_overloaded(now_us) { WRITE_LENGTH_FACTOR } else { 1 };
+        factor * self.get_max_read_length(now_us)
+    }
+
+    pub fn get_max_read_length(&self, now_us: u64) -> usize {
         match self.is_overloaded(now_us) {
             true => self.count_admissions(OVERLOAD_WAIT_S).max(MIN_OVERLOAD_LENGTH),
             false => self.count_admissions(MAX_BURST_WAIT_S).max(MIN_BURST_LENGTH),
@@ -77,7 +84,7 @@ mod tests {
         let mut limit = QueueLimit::default();
         let run_cycle = |time_ms: &u64| {
             limit.record_cycle(500, get_queue_length(*time_ms), false, time_ms * 1000);
-            limit.get_max_length(time_ms * 1000) < 6_000
+            limit.get_max_read_length(time_ms * 1000) < 6_000
         };
         (0..9_000).step_by(10).filter(run_cycle).collect()
     }
