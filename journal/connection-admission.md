@@ -34,3 +34,4 @@ that only reads got no refusal. An existing test caught that.
 ## Left alone
 
 Authenticated idle connections can fill `max_connections`. Closing them would turn a clear refusal into unknown outcomes for others.
+A later change gave each client [a share of the limit](client-shares.md).

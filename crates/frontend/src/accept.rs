@@ -14,7 +14,10 @@ use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use super::connection_table::{ConnectionLimitError, ConnectionTable, ExcessConnection};
+use super::connection_shares::ConnectionShares;
+use super::connection_table::{
+    ConnectionLimitError, ConnectionTable, ExcessConnection, RegularConnection, SlotClaim,
+};
 use super::{ConnectionActivity, plaintext};
 use crate::{ClientConnection, FrontendContext};
 
@@ -48,6 +51,7 @@ impl FrontendContext {
     {
         let silence_timeout = Duration::from_millis(self.limits.first_message_timeout_ms);
         let (mut connections, mut refusals) = <(ConnectionTable, ConnectionTable)>::default();
+        let shares = ConnectionShares::default();
         // The admins' connections use the descriptors of refusals.
         let admin_slots =
             Arc::new(Semaphore::new(DescriptorBudget::read_current().get_max_refusal_count() / 2));
@@ -68,19 +72,29 @@ impl FrontendContext {
                 continue;
             }
             let handshake = start_session(socket, interface, self.tls.as_ref());
-            let limit_error = ConnectionLimitError { max_connections };
+            let limit_error = ConnectionLimitError { max_connections, is_client_share: false };
             let has_admin_slot = interface != Interface::Http
                 && self.authenticator.is_enabled()
                 && admin_slots.available_permits() > 0;
             if has_slot || has_admin_slot {
-                let excess =
-                    (!has_slot).then(|| ExcessConnection::new(limit_error, admin_slots.clone()));
+                let claim = match has_slot {
+                    true => SlotClaim::Regular(RegularConnection {
+                        address: address.ip(),
+                        max_connections,
+                        shares: shares.clone(),
+                        node: self.node.clone(),
+                        slot: <_>::default(),
+                    }),
+                    false => {
+                        SlotClaim::Excess(ExcessConnection::new(limit_error, admin_slots.clone()))
+                    }
+                };
                 let (table, timeout) = match has_slot {
                     true => (&mut connections, silence_timeout),
                     false => (&mut refusals, HANDSHAKE_TIMEOUT),
                 };
                 let serve_connection = serve_connection.clone();
-                table.spawn_connection(timeout, excess, async move |activity| {
+                table.spawn_connection(timeout, Some(claim), async move |activity| {
                     let session =
                         async { refuse_unexpected_tls(handshake.await?, interface).await };
                     match session.await {

@@ -2,24 +2,31 @@
 //!
 //! A connection is provisional until it makes a request with a valid token, or any request on a node without tokens.
 //! At the limit the oldest provisional connection is closed, so those cannot exclude a working client.
-//! If there is none, a connection with the admin role can take one of a few reserved slots.
+//! If there is none, a connection with the admin role can take one of a few reserved slots. Below the limit, the first
+//! request is refused if its client already has its share of the connections.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use epochkv_platform::Role;
+use epochkv_runtime::NodeHandle;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 
+use crate::connection_shares::{ConnectionShares, Slot};
+
 /// The refusal of a connection above the limit.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error("the connection count exceeds max_connections {max_connections}")]
+#[error("the connection count exceeds {}max_connections {max_connections}", if *.is_client_share { "this client's share of " } else { "" })]
 pub struct ConnectionLimitError {
     /// The limit that the connection exceeds.
     pub max_connections: usize,
+    /// Whether the rest of the limit is free for clients with other IP addresses or roles.
+    pub is_client_share: bool,
 }
 
 impl ConnectionLimitError {
@@ -51,6 +58,36 @@ impl ExcessConnection {
     }
 }
 
+/// The state of a connection within the limit, whose first request must be within its client's share.
+pub struct RegularConnection {
+    pub(crate) address: IpAddr,
+    pub(crate) max_connections: usize,
+    pub(crate) shares: ConnectionShares,
+    pub(crate) node: NodeHandle,
+    pub(crate) slot: OnceLock<Slot>,
+}
+
+impl RegularConnection {
+    fn acquire_slot(&self, role: Role) -> Result<(), ConnectionLimitError> {
+        let Some(slot) = self.shares.acquire_slot((self.address, role), self.max_connections)
+        else {
+            self.node.get_request_metrics().record_excess_connection();
+            let max_connections = self.max_connections;
+            return Err(ConnectionLimitError { max_connections, is_client_share: true });
+        };
+        self.slot.get_or_init(|| slot);
+        Ok(())
+    }
+}
+
+/// The kind of slot that a connection's first request needs.
+pub enum SlotClaim {
+    /// One of the client's share.
+    Regular(RegularConnection),
+    /// One that is reserved for the admin role.
+    Excess(ExcessConnection),
+}
+
 /// The provisional connections' tasks, by order of arrival.
 type ProvisionalTasks = Arc<Mutex<BTreeMap<u64, JoinHandle<()>>>>;
 
@@ -79,7 +116,7 @@ impl ConnectionTable {
     pub fn spawn_connection<F: Future<Output = ()> + Send + 'static>(
         &mut self,
         silence_timeout: Duration,
-        excess: Option<ExcessConnection>,
+        claim: Option<SlotClaim>,
         serve: impl FnOnce(ConnectionActivity) -> F,
     ) {
         let sequence_number = self.next_sequence_number;
@@ -87,7 +124,7 @@ impl ConnectionTable {
         let activity = ConnectionActivity(Arc::new(ActivityState {
             sequence_number,
             provisional_tasks: self.provisional_tasks.clone(),
-            excess,
+            claim,
             has_spoken: false.into(),
             is_confirmed: false.into(),
         }));
@@ -113,7 +150,7 @@ impl ConnectionTable {
 struct ActivityState {
     sequence_number: u64,
     provisional_tasks: ProvisionalTasks,
-    excess: Option<ExcessConnection>,
+    claim: Option<SlotClaim>,
     has_spoken: AtomicBool,
     is_confirmed: AtomicBool,
 }
@@ -125,7 +162,7 @@ pub struct ConnectionActivity(Arc<ActivityState>);
 impl ConnectionActivity {
     /// Records a complete message of the interface's protocol, which ends the silence timeout within the limit.
     pub fn record_message(&self) {
-        if self.0.excess.is_none() {
+        if !matches!(self.0.claim, Some(SlotClaim::Excess(_))) {
             self.0.has_spoken.store(true, Ordering::Relaxed);
         }
     }
@@ -141,8 +178,10 @@ impl ConnectionActivity {
             return Ok(());
         }
         let role = find_role();
-        if let Some(excess) = &self.0.excess {
-            excess.acquire_slot(role)?;
+        match (&self.0.claim, role) {
+            (Some(SlotClaim::Excess(excess)), _) => excess.acquire_slot(role)?,
+            (Some(SlotClaim::Regular(regular)), Some(role)) => regular.acquire_slot(role)?,
+            _ => {}
         }
         self.0.has_spoken.store(true, Ordering::Relaxed);
         if role.is_some() {

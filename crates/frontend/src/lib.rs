@@ -2,6 +2,7 @@
 
 pub mod accept;
 pub mod charged_body;
+mod connection_shares;
 pub mod connection_table;
 mod context;
 pub mod health;

@@ -66,7 +66,7 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let (gate, shutdown) = (Gate::new(context.clone()), context.shutdown.clone());
     let routes = create_routes(gate.clone());
     let authenticator = context.authenticator.clone();
-    let serve = move |connection, address, activity| {
+    let serve = move |connection, address: std::net::SocketAddr, activity| {
         let monitor = ActivityMonitor::new(activity, authenticator.clone());
         // A generated client answers GOAWAY by connecting to the same address, and only a failed connection moves it
         // to another. So a connection that is opened during the handover is served until the listener closes.
@@ -80,6 +80,7 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
             shutdown,
             monitor,
             OperatorLog::new(authenticator.clone(), address),
+            gate.context.node.get_memory_budget().create_connection_account(address.ip()),
             placement.clone(),
         );
         async move { placement.run_task(serve).await }
@@ -105,6 +106,7 @@ fn create_routes(gate: Gate) -> Routes {
         .prepare()
 }
 
+#[expect(clippy::too_many_arguments)]
 async fn serve_connection(
     socket: ClientConnection,
     routes: Routes,
@@ -112,10 +114,10 @@ async fn serve_connection(
     shutdown: CancellationToken,
     monitor: ActivityMonitor,
     operator_log: OperatorLog,
+    memory: epochkv_runtime::ClientMemory,
     placement: Placement,
 ) {
     let socket = YieldingSocket::new(monitor.watch_preface(socket));
-    let memory = gate.context.node.get_memory_budget().create_account();
     let budget = ConnectionBudget::new(memory.clone());
     let shutdown = shutdown.child_token();
     let run_connection =

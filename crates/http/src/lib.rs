@@ -74,8 +74,10 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let service = TowerToHyperService::new(create_router(&context));
     let authenticator = context.authenticator.clone();
     let budget = context.node.get_memory_budget().clone();
-    let serve_connection = move |stream, address, activity: ConnectionActivity| {
-        let memory = budget.create_account();
+    let serve_connection = move |stream,
+                                 address: std::net::SocketAddr,
+                                 activity: ConnectionActivity| {
+        let memory = budget.create_connection_account(address.ip());
         let client = memory.clone();
         let (service, authenticator) = (service.clone(), authenticator.clone());
         let service = service_fn(move |request: Request<Incoming>| {

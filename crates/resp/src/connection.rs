@@ -528,8 +528,9 @@ impl<'a> Connection<'a> {
         let max_command_count =
             self.listener_state.context.limits.max_requests_per_connection.max(1);
         // Completed replies behind a slow key cannot be evicted, so they are exempt from `max_command_count` only while less
-        // than a quarter of the budget is in use. `get_free_bytes` excludes a further eighth.
-        let exempts_replies = self.memory.get_free_bytes() > self.memory.get_budget_bytes() / 8 * 5;
+        // than a quarter of the budget is in use.
+        let exempts_replies =
+            self.memory.get_total_used_bytes() < self.memory.get_budget_bytes() / 4;
         let command_count = match exempts_replies {
             true if self.pipeline.has_scan() => 0,
             true => self.pipeline.get_commands().get_unanswered_count(),

@@ -65,11 +65,12 @@ pub async fn serve(listener: TcpListener, context: FrontendContext) {
     let listener_state = Arc::new(ListenerState::new(context.clone()));
     let connections = TaskTracker::new();
     let tracker = connections.clone();
-    let serve_connection = move |stream, address, activity| {
+    let serve_connection = move |stream, address: std::net::SocketAddr, activity| {
         let listener_state = listener_state.clone();
         let placement = listener_state.context.threads.create_placement();
         let serve = async move {
-            let memory = listener_state.context.node.get_memory_budget().create_account();
+            let budget = listener_state.context.node.get_memory_budget();
+            let memory = budget.create_connection_account(address.ip());
             let connection =
                 connection::serve_connection(stream, &listener_state, activity, &memory);
             if let Some(Err(error)) = memory.run_until_evicted(connection).await {

@@ -2,22 +2,28 @@
 //!
 //! - Each connection has a small allowance of its own, so no other client can stop its ordinary requests.
 //! - Above that it shares the node's budget, and may hold only as much as is still free.
+//! - The connections of one IP address together leave a part of the budget to the other addresses.
 //! - While a modest client is refused, the connections whose transfers have stalled are evicted.
 //!
 //! The frontends charge per batch. The core thread charges only large responses.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 /// The memory that a connection may always use.
 pub const CONNECTION_ALLOWANCE: usize = 64 << 10;
 /// What one unanswered request counts for: its slots in the queues and tables, and a small response.
 pub const REQUEST_OVERHEAD: usize = epochkv_node::SMALL_PAYLOAD_BYTES;
+/// A client with many connections may hold this multiple of what is still free, of the budget and of the connections.
+pub const MAX_HELD_PER_FREE: usize = 7;
 
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection has stalled if it has not transferred what it held this many checks ago, or [`CONNECTION_ALLOWANCE`] of it.
@@ -32,12 +38,18 @@ struct Pool {
     starvation_count: AtomicUsize,
     eviction_count: AtomicUsize,
     last_client_id: AtomicU32,
+    /// The part of `used_bytes` that the connections of each IP address hold.
+    address_bytes: Mutex<HashMap<IpAddr, Weak<AtomicUsize>>>,
+}
+
+/// Reads a total of charges. One thread's release can overtake another's charge, and the total is then briefly negative.
+fn load_total_bytes(total_bytes: &AtomicUsize) -> usize {
+    total_bytes.load(Relaxed).cast_signed().max(0).cast_unsigned()
 }
 
 impl Pool {
-    /// One thread's release can overtake another's charge, and the total is then briefly negative.
     fn get_used_bytes(&self) -> usize {
-        self.used_bytes.load(Relaxed).cast_signed().max(0).cast_unsigned()
+        load_total_bytes(&self.used_bytes)
     }
 }
 
@@ -55,16 +67,33 @@ impl MemoryBudget {
             starvation_count,
             eviction_count,
             last_client_id,
+            address_bytes: Mutex::default(),
         }))
     }
 
-    /// Returns the account of a new connection.
+    /// Returns an account that belongs to no IP address.
     pub fn create_account(&self) -> ClientMemory {
+        self.create_account_with(None)
+    }
+
+    /// Returns the account of a new connection from `address`.
+    pub fn create_connection_account(&self, address: IpAddr) -> ClientMemory {
+        let mut totals = self.0.address_bytes.lock();
+        if totals.len() == totals.capacity() {
+            totals.retain(|_, total| total.strong_count() > 0);
+        }
+        let total = totals.get(&address).and_then(Weak::upgrade).unwrap_or_default();
+        totals.insert(address, Arc::downgrade(&total));
+        self.create_account_with(Some(total))
+    }
+
+    fn create_account_with(&self, address_bytes: Option<Arc<AtomicUsize>>) -> ClientMemory {
         let (held_bytes, transfer_bytes, transferred_bytes, eviction) = Default::default();
         ClientMemory(Arc::new(Account {
             pool: self.0.clone(),
             id: self.0.last_client_id.fetch_add(1, Relaxed).wrapping_add(1),
             held_bytes,
+            address_bytes,
             transfer_bytes,
             transferred_bytes,
             eviction,
@@ -92,10 +121,29 @@ struct Account {
     pool: Arc<Pool>,
     id: u32,
     held_bytes: AtomicUsize,
+    /// The entry of the connection's address in [`Pool::address_bytes`].
+    address_bytes: Option<Arc<AtomicUsize>>,
     /// The part of `held_bytes` that waits for the client, and the total that has ever left that part.
     transfer_bytes: AtomicUsize,
     transferred_bytes: AtomicUsize,
     eviction: CancellationToken,
+}
+
+impl Account {
+    /// Returns how much of `free_bytes` the connection's address may take.
+    fn limit_to_address_share(&self, free_bytes: usize) -> usize {
+        self.address_bytes.as_deref().map_or(free_bytes, |address_bytes| {
+            (MAX_HELD_PER_FREE * free_bytes).saturating_sub(load_total_bytes(address_bytes))
+                / (MAX_HELD_PER_FREE + 1)
+        })
+    }
+
+    /// Adds `size`, or subtracts it if it has wrapped.
+    fn add_address_bytes(&self, size: usize) {
+        if let Some(address_bytes) = &self.address_bytes {
+            address_bytes.fetch_add(size, Relaxed);
+        }
+    }
 }
 
 /// One connection's account with the [`MemoryBudget`].
@@ -122,6 +170,11 @@ impl ClientMemory {
         self.0.pool.limit_bytes
     }
 
+    /// Returns what all connections of the node hold above their allowances.
+    pub fn get_total_used_bytes(&self) -> usize {
+        self.0.pool.get_used_bytes()
+    }
+
     /// Returns the size of the charges that await the client.
     pub fn get_transfer_bytes(&self) -> usize {
         self.0.transfer_bytes.load(Relaxed)
@@ -132,10 +185,12 @@ impl ClientMemory {
         self.0.held_bytes.load(Relaxed) > CONNECTION_ALLOWANCE
     }
 
-    /// Returns the free part of the budget. An eighth stays for the charges that cannot be refused.
+    /// Returns the part of the budget that is free for the connection's address. An eighth stays for the charges that
+    /// cannot be refused.
     pub fn get_free_bytes(&self) -> usize {
         let limit_bytes = self.get_budget_bytes();
-        (limit_bytes - limit_bytes / 8).saturating_sub(self.0.pool.get_used_bytes())
+        let used_bytes = self.get_total_used_bytes();
+        self.0.limit_to_address_share((limit_bytes - limit_bytes / 8).saturating_sub(used_bytes))
     }
 
     /// Returns how much more the connection may hold.
@@ -240,23 +295,25 @@ impl Charge {
         let shared_size = compute_shared_size(account.held_bytes.fetch_add(size, Relaxed), size);
         if shared_size > 0 {
             account.pool.used_bytes.fetch_add(shared_size, Relaxed);
+            account.add_address_bytes(shared_size);
             if account.pool.get_used_bytes() > account.pool.limit_bytes {
                 account.eviction.cancel();
             }
         }
     }
 
-    /// Adds as much of `max_size` as leaves a sixteenth of the budget free, and returns that size. It never evicts.
+    /// Adds as much of `max_size` as leaves a sixteenth of the budget free and is within the address's share,
+    /// and returns that size. It never evicts.
     pub fn increase_within_budget(&mut self, max_size: usize) -> usize {
         debug_assert_eq!(self.awaited, Awaited::Node);
-        let Account { pool, held_bytes, .. } = &*self.client.0;
+        let account @ Account { pool, held_bytes, .. } = &*self.client.0;
         let max_used_bytes = (pool.limit_bytes - pool.limit_bytes / 16).cast_signed();
         let max_shared_size = compute_shared_size(held_bytes.load(Relaxed), max_size);
         let mut shared_size = 0;
         // The check and the update are atomic, so that two threads cannot take the same free memory.
         let _ = pool.used_bytes.fetch_update(Relaxed, Relaxed, |used_bytes| {
             let free_bytes = (max_used_bytes - used_bytes.cast_signed()).max(0).cast_unsigned();
-            shared_size = max_shared_size.min(free_bytes);
+            shared_size = max_shared_size.min(account.limit_to_address_share(free_bytes));
             (shared_size > 0).then(|| used_bytes.wrapping_add(shared_size))
         });
         let size = max_size - max_shared_size + shared_size;
@@ -265,6 +322,7 @@ impl Charge {
         if final_shared_size != shared_size {
             pool.used_bytes.fetch_add(final_shared_size.wrapping_sub(shared_size), Relaxed);
         }
+        account.add_address_bytes(final_shared_size);
         self.size += size;
         size
     }
@@ -284,6 +342,7 @@ impl Charge {
             compute_shared_size(account.held_bytes.fetch_sub(size, Relaxed) - size, size);
         if shared_size > 0 {
             account.pool.used_bytes.fetch_sub(shared_size, Relaxed);
+            account.add_address_bytes(shared_size.wrapping_neg());
         }
     }
 
@@ -357,6 +416,20 @@ mod tests {
         let charges = [(); 6].map(|()| fill_account(&budget.create_account(), Awaited::Node));
         assert_eq!(charges.each_ref().map(|charge| charge.get_size() / MIB), [28, 14, 7, 3, 2, 1]);
         assert!(budget.create_account().request_room(CONNECTION_ALLOWANCE));
+    }
+
+    #[test]
+    fn connections_of_one_address_leave_room_for_another_address() {
+        let budget = MemoryBudget::new(256 * MIB);
+        let [greedy, other] = [1, 2].map(|host| IpAddr::from([10, 0, 0, host]));
+        for _ in 0..2 {
+            let mut charges = [(); 100]
+                .map(|()| fill_account(&budget.create_connection_account(greedy), Awaited::Node));
+            assert!(budget.get_used_bytes() > 190 * MIB);
+            assert!(budget.create_connection_account(other).request_room(8 * MIB));
+            charges[0].increase_within_budget(256 * MIB);
+            assert!(budget.create_connection_account(other).request_room(4 * MIB));
+        }
     }
 
     #[tokio::test(start_paused = true)]

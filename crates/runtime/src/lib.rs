@@ -42,7 +42,8 @@ mod thread_policy;
 mod watches;
 
 pub use client_memory::{
-    Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, MemoryBudget, REQUEST_OVERHEAD,
+    Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, MAX_HELD_PER_FREE, MemoryBudget,
+    REQUEST_OVERHEAD,
 };
 pub use core_driver::record_connection_poll;
 pub use error::ServerError;

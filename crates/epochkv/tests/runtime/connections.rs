@@ -166,3 +166,77 @@ async fn idle_readers_at_the_limit_do_not_exclude_an_admin() {
         stubs.push(stub);
     }
 }
+
+/// Starts an uninitialized node with the settings `lines`, and returns it with its Redis address.
+async fn start_redis_node(lines: &str) -> (impl Sized, std::net::SocketAddr) {
+    let directory = tempfile::tempdir().unwrap();
+    let ports = epochkv_local_cluster::PortBlock::reserve(4).unwrap();
+    let mut command = node::create_node_command(directory.path(), ports.get_base_port(), lines);
+    let node = Process::spawn(command.stderr(Stdio::null()));
+    let address = ([127, 0, 0, 1], ports.get_base_port() + 1).into();
+    common::wait_until("the node listens", async || TcpStream::connect(address).is_ok()).await;
+    ((node, ports, directory), address)
+}
+
+/// Connects from the IP address 127.0.0.2.
+async fn connect_other_host(address: std::net::SocketAddr) -> TcpStream {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+    let socket = socket.connect(address).await.unwrap().into_std().unwrap();
+    socket.set_nonblocking(false).unwrap();
+    socket.set_read_timeout(Some(common::TIMEOUT)).unwrap();
+    socket
+}
+
+/// Sends `command`, and returns the first line of the reply.
+fn read_first_line(socket: &mut TcpStream, command: &[u8]) -> String {
+    // The node may already have closed the connection, behind its error.
+    let _ = socket.write_all(command);
+    let mut line = String::new();
+    std::io::BufRead::read_line(&mut std::io::BufReader::new(socket), &mut line).unwrap();
+    line
+}
+
+#[tokio::test]
+async fn idle_connections_of_one_host_do_not_exclude_another() {
+    let (_node, address) = start_redis_node("limits.max_connections = 32").await;
+    let mut idle_sockets = Vec::new();
+    let refusal = loop {
+        let mut socket = connect_other_host(address).await;
+        match read_first_line(&mut socket, b"PING\r\n") {
+            line if line == "+PONG\r\n" => idle_sockets.push(socket),
+            line => break line,
+        }
+    };
+    let mut sockets = [(); 3].map(|()| connect_socket(address, b""));
+    sockets.iter_mut().chain(&mut idle_sockets).for_each(check_ping);
+    assert_eq!(idle_sockets.len(), 28);
+    let expected = "-ERR max number of clients reached: the connection count exceeds this client's share of max_connections 32\r\n";
+    assert_eq!(refusal, expected);
+
+    idle_sockets.clear();
+    common::wait_until("the host's share is free again", async || {
+        read_first_line(&mut connect_other_host(address).await, b"PING\r\n") == "+PONG\r\n"
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn incomplete_uploads_of_one_host_do_not_refuse_the_large_command_of_another() {
+    const VALUE_SIZE: usize = 512 << 10;
+    let (_node, address) = start_redis_node("settings.max_data_bytes = 268435456").await;
+    let create_echo = |size: usize| {
+        [format!("*2\r\n$4\r\nECHO\r\n${size}\r\n").as_bytes(), &vec![b'v'; size], b"\r\n"].concat()
+    };
+    let mut uploads = Vec::new();
+    for size in [1 << 20, 128 << 10] {
+        let command = [b"PING\r\n", &create_echo(size)[..size]].concat();
+        for _ in 0..80 {
+            let mut socket = connect_other_host(address).await;
+            assert_eq!(read_first_line(&mut socket, &command), "+PONG\r\n");
+            uploads.push(socket);
+        }
+    }
+    let line = read_first_line(&mut connect_socket(address, b""), &create_echo(VALUE_SIZE));
+    assert_eq!(line, format!("${VALUE_SIZE}\r\n"));
+}
