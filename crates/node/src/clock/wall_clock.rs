@@ -410,9 +410,12 @@ impl WallClock {
         Some((now_us / 1000).saturating_add_signed(self.agreed_offset_ms?))
     }
 
-    /// Like [`Self::get_agreed_ms`], without the delay of the readings as far as the own `wall_ms` shows it.
+    /// Returns the time that a majority of the current readings has not passed, without their delay as far as the own `wall_ms`
+    /// shows it. With silent nodes, one slow clock can set [`Self::get_agreed_ms`], which would end a duration early.
     pub fn find_undelayed_ms(&self, wall_ms: u64, now_us: u64) -> Option<u64> {
-        Some(self.get_agreed_ms(now_us)?.max(wall_ms.min(self.find_majority_bound_ms(now_us)?)))
+        let offset_ms = self.agreed_offset_ms.and(self.upper_offset_ms)?;
+        let upper_ms = (now_us / 1000).saturating_add_signed(offset_ms);
+        Some(upper_ms.max(wall_ms.min(self.find_majority_bound_ms(now_us)?)))
     }
 
     /// Returns the time of a majority of the clocks, without a forward jump that has not settled.

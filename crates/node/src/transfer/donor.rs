@@ -259,6 +259,7 @@ impl QueuedSnapshot {
         };
         if let Some(item) = self.measurements.as_mut().and_then(|export| export.take_item(context))
         {
+            context.count_event("transfer_measurements");
             return Some(
                 send_item(node, id, stream_id, StreamItem::Measurements(item), context) as i64
             );
@@ -290,7 +291,9 @@ impl QueuedSnapshot {
             self.min_part_cost_bytes =
                 data_bytes.clamp(MIN_PART_COST_BYTES, MIN_DELTA_PART_COST_BYTES);
         }
-        self.measurements = Some(MeasurementExport::new(range.data.interval.clone()));
+        // The configuration range has no keys, although its interval covers all of them.
+        self.measurements = (range.data.id != RangeId::CONFIGURATION)
+            .then(|| MeasurementExport::new(range.data.interval.clone()));
         self.parts = Some(range.export_snapshot(SnapshotTarget::Follower { since_s }));
         range.data.volatile.streams.push(OutgoingStream {
             node: self.request.node,

@@ -632,6 +632,36 @@ fn stop_of_both_clocks_shortens_no_hold_although_a_majority_copies_it() {
     }
 }
 
+/// While one of three members restarts, the readings of the resumed node are its own slow clock and one right one.
+#[test]
+fn stop_of_both_clocks_shortens_no_hold_although_one_of_three_members_is_silent() {
+    for stop_ms in [300, 2_500] {
+        for silent_node in 1..=4 {
+            let script = [
+                pause_machine(stop_ms),
+                create_hold(RESUME_MS + 1, 0, 10_000),
+                inject_fault(RESUME_MS + 1_800, &[silent_node], NodeFault::Wipe, 100),
+                poll_key("leg/1", RESUME_MS + 7_000..RESUME_MS + 14_000),
+            ];
+            let scenario = create_leg_scenario(PinnedProtocol::Timestamp, &script);
+            let report = run_passing_scenario(Scenario { replica_count: 3, ..scenario });
+            assert_change_time(&report, Some(CAPACITY), RESUME_MS + 10_000..RESUME_MS + 12_000);
+        }
+    }
+}
+
+/// The emptied node copies the configuration range too, whose interval has every key.
+#[test]
+fn only_the_copy_of_its_own_range_has_a_measurement() {
+    let script = [
+        pause_machine(300),
+        send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(20_000)),
+        inject_fault(RESUME_MS + 5_000, &[2], NodeFault::Wipe, 100),
+        poll_key("lock", RESUME_MS + 12_000..RESUME_MS + 12_100),
+    ];
+    assert_eq!(run_script(LEADER, &script).load_counters.get_count("transfer_measurements"), 1);
+}
+
 #[test]
 fn stop_of_both_clocks_shortens_no_hold_and_no_extension() {
     let extension = HoldAction::Extend { hold_id: get_first_hold_id(), ttl_ms: 10_000 };
