@@ -24,7 +24,7 @@ EPOCHKV = Path(
     os.environ.get("EPOCHKV_BINARY", HARNESS / "../../target/release/epochkv")
 ).resolve()
 FIRST_UID, MEMBER_PORT, PROXY_PORT = 61000, 20000, 20100
-ELECTION_TIMEOUT_MS = int(os.environ.get("ELECTION_TIMEOUT_MS", 5000))
+ELECTION_TIMEOUT_MS = int(os.environ.get("ELECTION_TIMEOUT_MS", "5000"))
 TOPOLOGY = tomllib.loads((HARNESS / "../../topologies/delmora.toml").read_text())
 RTT_MS = [
     [
@@ -37,7 +37,6 @@ RTT_MS = [
 STOP_SIGNALS = {"postgres": signal.SIGQUIT, "epochkv": signal.SIGTERM}
 EPOCHKV_ARGUMENTS = {
     "epochkv": "--nodes 5",
-    "epochkv-45": "--nodes 45",
     "epochkv-local": "--nodes 10 --set reads=bounded-clock --set max_clock_error_us=1000",
 }
 
@@ -87,15 +86,15 @@ class Cluster:
     def start_process(
         self, name: str, arguments: list[object], **options: Any
     ) -> subprocess.Popen[bytes]:
-        log = open(self.directory / f"{name}.log", "w")
-        process = subprocess.Popen(
-            list(map(str, arguments)),
-            stdout=log,
-            stderr=log,
-            cwd=self.directory,
-            start_new_session=True,
-            **options,
-        )
+        with open(self.directory / f"{name}.log", "w") as log:
+            process = subprocess.Popen(
+                list(map(str, arguments)),
+                stdout=log,
+                stderr=log,
+                cwd=self.directory,
+                start_new_session=True,
+                **options,
+            )
         self.processes.append(process)
         return process
 
