@@ -195,7 +195,7 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 
 ### Targets of 0.2.0
 
-The state at release 0.2.0. [performance.md](../docs/performance.md), [separate-machines.md](../docs/separate-machines.md) and
+The state at release 0.2.0. [performance.md](details/performance.md), [separate-machines.md](details/separate-machines.md) and
 [testing.md](../docs/internals/testing.md) have the commands and every run.
 
 | Target | Measured | Result |

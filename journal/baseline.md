@@ -1,6 +1,6 @@
 # The baseline, and measurements against it
 
-The baseline is `d159a88`. All runs use a machine like that of [docs/performance.md](../docs/performance.md),
+The baseline is `d159a88`. All runs use a machine like that of [docs/performance.md](details/performance.md),
 45 nodes and the full rate. Times are in ms, as the median and range of three alternating runs. No request failed, and
 every check passed, except where stated.
 

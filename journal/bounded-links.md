@@ -51,7 +51,7 @@ and then dialed it.
 
 ## Results
 
-[Separate machines](../docs/separate-machines.md#1000-nodes) has the tables. The client's change, the overlay and the limit on handshakes were
+[Separate machines](details/separate-machines.md#1000-nodes) has the tables. The client's change, the overlay and the limit on handshakes were
 measured only together.
 
 | Run | Before | After |

@@ -1,6 +1,6 @@
 # Earlier measurements of the cost of the fixes in 0.3.0
 
-The method is [that of the manual](../docs/performance.md#cost-of-the-fixes-in-030). The host withheld 1 to 12 CPU seconds per run in the first series, and over 1,000 in the first three runs of the second.
+The method is [that of the manual](details/performance.md#cost-of-the-fixes-in-030). The host withheld 1 to 12 CPU seconds per run in the first series, and over 1,000 in the first three runs of the second.
 
 | | 0.2.0, first series | `51a8e63` | 0.2.0, second series | `59dbd65` |
 |---|---|---|---|---|

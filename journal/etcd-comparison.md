@@ -6,7 +6,7 @@ The first comparison used etcd 3.4.23 at one low rate, and gave 610 operations/s
 
 ## The sweep
 
-etcd 3.5.16, with the command under [Beside etcd](../docs/performance.md#beside-etcd), on two virtual machines with 8 cores. A cell has the
+etcd 3.5.16, with the command under [Beside etcd](details/performance.md#beside-etcd), on two virtual machines with 8 cores. A cell has the
 operations/s per core, and the read p99 in ms, which was always above the write p99. A row has one run unless stated.
 
 | Machine | `GOMAXPROCS` | Operations/s | Per core; read p99 |

@@ -59,7 +59,7 @@ waited for it, and sent the votes in the same cycle. That should have allowed cy
 about 4 ms, judging by the log thread's wake-ups, and the second pass over the ranges cost more than that saved. `9047e1b` removed it.
 
 The default interval stays at 3 ms, because the write p99 comes first. The price is about a quarter more CPU time than `d8188ae` where many nodes share a disk.
-The [later, longer runs](../docs/performance.md) also had a higher write p99 than `d8188ae`, with more lag of the generator, which shares the machine. So that choice needs another measurement.
+The [later, longer runs](details/performance.md) also had a higher write p99 than `d8188ae`, with more lag of the generator, which shares the machine. So that choice needs another measurement.
 Payloads as slices of their frame were written but not measured.
 
 ## The night

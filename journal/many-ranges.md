@@ -48,7 +48,7 @@ All runs shared 32 cores with other builds and tests, at a load average of 20 to
 That last run still had cycles of 0.7 to 1.5 s on the starved machine, and healthy nodes suspected each other: they installed 2,000
 to 6,000 images each. A first trace of 25 s caught none of those cycles. By their times, the likely causes were the clone of the
 configuration state for a snapshot or a follower, and its decoding in one step. The directory is now shared with its clones, and the state is
-decoded as it arrives. [The current figures](../docs/performance-scenarios.md#200000-ranges-on-five-nodes) include both.
+decoded as it arrives. [The current figures](details/performance-scenarios.md#200000-ranges-on-five-nodes) include both.
 
 Two runs showed a slowest request of 22 s and 35 s without any failure. That was the benchmark: deleting the wiped node's snapshot files
 blocked the clients' thread. With the deletion on another thread the slowest took 2 s, and the rebuild 63 s instead of 136 s, although

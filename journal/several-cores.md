@@ -30,7 +30,7 @@ The last row is 2.3 µs per applied write, with its share of the reads. That pre
 
 ## Measurements
 
-[The docs](../docs/separate-machines.md#five-large-machines) have the command. The hosts withheld up to
+[The docs](details/separate-machines.md#five-large-machines) have the command. The hosts withheld up to
 one core of a machine, and differently in each run. So only large differences mean anything, and each row below is from one run.
 
 | Change | What it gains by itself |

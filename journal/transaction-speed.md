@@ -1,7 +1,7 @@
 # The speed of transactions
 
 Transactions worked end to end, and had no profile on 45 nodes. Most of their targets are still missed on one 32-core machine.
-[docs/performance.md](../docs/performance.md#transactions) has the final figures and the method.
+[docs/performance.md](details/performance.md#transactions) has the final figures and the method.
 
 Two machines were used. *Shared* is the team's Intel machine, at a load average of 40 to 210, with a raised priority. *Quiet* is an AMD machine with 32 virtual
 CPUs and 32 MiB of L3. It needs 1.3 to 1.5 times the CPU time for the same bookings, and its host withheld 1 to 336 CPU seconds in a run.

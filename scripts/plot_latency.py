@@ -1,4 +1,4 @@
-"""Plots CSV files as SVG files beside them: `python3 scripts/plot_latency.py docs/performance/*.csv`.
+"""Plots CSV files as SVG files beside them: `python3 scripts/plot_latency.py journal/details/*.csv`.
 
 The first column is the x axis, and each other column is a latency in ms. Needs matplotlib.
 """

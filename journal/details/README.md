@@ -23,3 +23,11 @@ They have the thresholds, special cases, measurements and test inventories that 
 - [Transactions](transactions.md)
 - [Watches](watches.md)
 - [The programmer's manual](programmers-manual.md): the sections of the guide and the reference that lost detail
+
+These pages have the measurements of earlier releases and development builds. [measurements-0.4.0.md](../measurements-0.4.0.md) has the later ones.
+
+- [Performance](performance.md): the peak load, contention, transactions, etcd and the roofline
+- [Failures, switches and other scenarios](performance-scenarios.md)
+- [Component benchmarks](component-benchmarks.md)
+- [Separate machines](separate-machines.md)
+- [Large clusters](scale.md)

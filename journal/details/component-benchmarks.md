@@ -2,13 +2,13 @@
 
 Measurements of single parts and mechanisms, on a 32-vCPU AMD EPYC virtual machine with ext4 on a virtio disk.
 Where other programs shared it, the section gives their load. [performance.md](performance.md) has the main workloads.
-Figures of clusters are with `reads = "lease"` and one sync per log batch. The log now takes [two](internals/storage.md#write-ahead-log).
+Figures of clusters are with `reads = "lease"` and one sync per log batch. The log now takes [two](../../docs/internals/storage.md#write-ahead-log).
 
 ## The large switch
 
     cargo bench -p epochkv --bench large_switch
 
-The benchmark has the commands of [the test](../journal/details/programmers-manual.md#the-large-switch), the `delmora` topology and the default timeouts. It
+The benchmark has the commands of [the test](programmers-manual.md#the-large-switch), the `delmora` topology and the default timeouts. It
 measures until every survivor has answered a new write to a hot key. The links are cut about 1 s before the kill, so failure detection
 starts early, and it reports both intervals.
 
@@ -76,7 +76,7 @@ About 5 s of an import are its check of the file and the placement of the ranges
     cargo bench -p epochkv-kv --bench store                        # 100 ranges, 6.7 million records
     cargo bench -p epochkv-storage --bench log_latency -- 45 4 8   # nodes, snapshot MiB/s per node, seconds
 
-One run each, under a load average of about 25. The times are those of the frame alone, without the second sync of [`synced-position`](internals/storage.md#write-ahead-log), which
+One run each, under a load average of about 25. The times are those of the frame alone, without the second sync of [`synced-position`](../../docs/internals/storage.md#write-ahead-log), which
 at least doubles them:
 
 | 45 logs, 300 syncs/s of 5 to 30 KB each | CPU per sync | p50 | p99 |
@@ -116,6 +116,6 @@ CPU time at 20,000 ranges and 1,000 nodes, from one run of `cargo bench -p epoch
 150 million operations, 5,000 of them concurrent on one key, take 5.0 GiB and 16 s on 32 cores
 (`cargo run --release --example check_speed`).
 
-The [constraints on transactions](internals/testing.md) check 90 s of 100,000 bookings/s on 2,000 legs in 157 s on 3 cores of a busy machine
+The [constraints on transactions](../../docs/internals/testing.md) check 90 s of 100,000 bookings/s on 2,000 legs in 157 s on 3 cores of a busy machine
 (`cargo run --release -p epochkv-history-checker --example transaction_speed`). With the reads and one snapshot, those are 36 million
 events. They take 1.7 GiB, and the process peaks at 8.1 GiB.

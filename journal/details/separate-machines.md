@@ -1,13 +1,13 @@
 # Separate machines
 
 Measurements with one node per machine, over TCP with real delay, TLS and `reads = "lease"`. Each figure is from one run, and the restart times from several.
-All figures are with one sync per log batch. The log now takes [two](internals/storage.md#write-ahead-log), which adds a sync to each vote.
-[The journal](../journal/separate-machines.md) has the other runs and the failures.
+All figures are with one sync per log batch. The log now takes [two](../../docs/internals/storage.md#write-ahead-log), which adds a sync to each vote.
+[The journal](../separate-machines.md) has the other runs and the failures.
 
 ## Hardware
 
 A node has a virtual machine with 2 AMD EPYC cores and 8 GiB, Linux with `deploy/sysctl.conf`, and ext4 with an `fdatasync` of about
-1 ms. A generator has 8 cores. The five regions have the round trips of [`topologies/delmora.toml`](../topologies/delmora.toml), and
+1 ms. A generator has 8 cores. The five regions have the round trips of [`topologies/delmora.toml`](../../topologies/delmora.toml), and
 the MTU is 60,000.
 
 The machines share hosts, and their processors differ by up to a factor of 2. Their traffic goes through tunnels that run on their
@@ -24,8 +24,8 @@ Speeds vary between runs.
         --history REGION.history --report REGION.json                # in each region
     epochkv check *.history --clock-uncertainty-ms 25
 
-`start-node` needs `epochkv` on `PATH`. [Operations](operate/deploy.md) has the client's variables, and
-[benchmarking](internals/benchmarking.md#several-generators) the options. The benchmark injects faults only into a local cluster, so remove
+`start-node` needs `epochkv` on `PATH`. [Operations](../../docs/operate/deploy.md) has the client's variables, and
+[benchmarking](../../docs/internals/benchmarking.md#several-generators) the options. The benchmark injects faults only into a local cluster, so remove
 `[[phase.fault]]` from a workload and kill the processes yourself. Measure the generators' clock difference: it varies between clusters, and has reached 0.1 s.
 
 ## Power loss
@@ -35,7 +35,7 @@ generator, at `8f9086d`. The generator had no added delay to any node. A loop pi
 `range split` seven times with 6 keys and once with 140, which left 202 ranges.
 
 A power loss drops the unsynced writes in the page cache and closes no connection. On these machines it keeps `O_DIRECT` writes, which
-the log and the snapshots use, so only the [simulator](internals/testing.md#faults) loses or tears those.
+the log and the snapshots use, so only the [simulator](../../docs/internals/testing.md#faults) loses or tears those.
 
 | In 130 s at 10,000 operations/s | Marker kept | Marker removed, as after a reboot |
 |---|---|---|
@@ -81,7 +81,7 @@ marked \*, the p99s exclude it too. Bytes are IP bytes between the nodes of diff
 | `restarted` \* | 396 / 473 | 277 / 250 | 657 / 806 | 0 / 50,525 | 900 / 900 | 1,343 / 1,013 | 24.1 / 19.9 |
 
 In the run of `0c9b9a3`, a host withheld 17%, 34% and 48% of one Frankfurt machine's CPU time during the first three phases, and 36% during
-`node-kill`. Frankfurt has the worst write p99 in all four. [The journal](../journal/separate-machines.md#loss-and-slow-members) has a calmer run of an earlier build.
+`node-kill`. Frankfurt has the worst write p99 in all four. [The journal](../separate-machines.md#loss-and-slow-members) has a calmer run of an earlier build.
 
 | Target | Result at `0c9b9a3` |
 |---|---|
@@ -147,7 +147,7 @@ A node writes all its data for each `max_log_bytes` of log, so halving the limit
 ## 67 million records per node
 
 Five machines with 8 cores, 31 GiB of memory and 24 GiB of free disk held 67 million records of 220 bytes each, with quorum reads, two syncs per batch and `max_data_bytes` at 18 GB. Two generators sent the opening's mix at 244,000 operations/s, four times
-one copyset's share, for 15 minutes. One node was killed and restarted, and another emptied. All 249 million operations were linearizable, and the replicas equal. [The journal](../journal/large-nodes.md) has the phases.
+one copyset's share, for 15 minutes. One node was killed and restarted, and another emptied. All 249 million operations were linearizable, and the replicas equal. [The journal](../large-nodes.md) has the phases.
 
 | | Result |
 |---|---|
@@ -196,7 +196,7 @@ three rows ran in turn on the same machines, and the last on five others. Every 
 
 **The target is missed:** it is 1,100,000 operations/s with no failed request and a write p99 of 260 ms. Only 275,000 operations/s met both
 conditions, in one of the three runs. With one node per machine, the capacity is about 800,000 operations/s, as for `9e211bb`: the core thread is then
-[saturated](../journal/several-cores.md#after-votes-per-stream), while over half of the machine is idle. In the first run of 0.2.0, a host withheld 1.5 cores
+[saturated](../several-cores.md#after-votes-per-stream), while over half of the machine is idle. In the first run of 0.2.0, a host withheld 1.5 cores
 from the start, and the policy moved ranges out of timestamp order; the cluster then failed at 550,000.
 
 **For more throughput, run several nodes on a large machine.** Three nodes per machine, each with `EPOCHKV_CORE_COUNT=2` and the machine's `host` label,

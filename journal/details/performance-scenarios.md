@@ -2,7 +2,7 @@
 
 [performance.md](performance.md) has the peak load on an otherwise idle machine.
 Unless stated, these figures are from one run each, at commit `8f9086d` on that machine. Every run had `reads = "lease"`, and passed its check.
-All figures are with one sync per log batch. The log now takes [two](internals/storage.md#write-ahead-log), which adds a sync to each vote.
+All figures are with one sync per log batch. The log now takes [two](../../docs/internals/storage.md#write-ahead-log), which adds a sync to each vote.
 
 ## Write stalls after a failure
 
@@ -11,7 +11,7 @@ All figures are with one sync per log batch. The log now takes [two](internals/s
     scripts/benchmark workloads/failure-kinds.toml --pin multi-paxos --leader virginia --rate-scale 0.5 --time-scale 0.7
 
 10 nodes on one 8-core machine; the opening has the full peak's load per node. The figure is the slowest write from the four other regions, in ms, from the
-failure through the return. No request failed, and each affected range switched twice. [The journal](../journal/failure-detection.md) explains the miss.
+failure through the return. No request failed, and each affected range switched twice. [The journal](../failure-detection.md) explains the miss.
 
 | Failure | Opening | Target | Every leader in Virginia | Target |
 |---|---|---|---|---|
@@ -109,7 +109,7 @@ cluster to a few thousand writes/s. No request failed.
 | Every range is pinned to timestamp order, which takes 11 s | 25 s | 571 | 20,000 | 19 | 26.1 |
 
 The largest node used 334 MiB. Directly after the run, while request records still expire, the idle nodes use 8.6 cores and 30 MiB on average.
-[The journal](../journal/many-nodes-on-one-machine.md) has the attempts.
+[The journal](../many-nodes-on-one-machine.md) has the attempts.
 
 ## 200,000 ranges on five nodes
 
@@ -189,4 +189,4 @@ An import of 1,000,000 counters takes 5.6 s against 8.9, and their export 0.40 s
 | Redis's `SCAN` | 2.5 times as slow |
 
 A batch that overloads a node also slows the next requests briefly: directly after 128 unary puts of 64 KiB, single puts took about
-18 ms. [The journal](../journal/etcd-comparison.md#the-interfaces-after-the-6-ms-grid) has what is known about the causes.
+18 ms. [The journal](../etcd-comparison.md#the-interfaces-after-the-6-ms-grid) has what is known about the causes.

@@ -12,19 +12,19 @@ Redis, Python and load-balanced clients have not been measured at that size. The
 [300 nodes that share 8 cores](separate-machines.md#300-nodes-on-8-cores) recover from a region's restart under such a load, but fail requests whenever
 the cores are saturated, so leave those clusters idle CPU time.
 
-Each command of the command line fetches the whole directory. With 190,000 ranges, many concurrent commands time out, which is a [known issue](known-issues.md).
+Each command of the command line fetches the whole directory. With 190,000 ranges, many concurrent commands time out, which is a [known issue](../../docs/known-issues.md).
 
 ## Links
 
 | A node dials | At 1,000 nodes in five regions |
 |---|---|
-| The other members of its ranges, which are in its [copysets](internals/placement.md#copysets) | About 8 |
+| The other members of its ranges, which are in its [copysets](../../docs/internals/placement.md#copysets) | About 8 |
 | Its neighbors in the overlay, when it first has a message for one, or asks them for the time at its start or without a replica | At most 31 |
-| The peers of each node that it [monitors](internals/protocol.md), usually one. The monitor and the second clock are neighbors or peers. | About 8 |
+| The peers of each node that it [monitors](../../docs/internals/protocol.md), usually one. The monitor and the second clock are neighbors or peers. | About 8 |
 | Its seeds, while it has no node list or reaches no neighbor | |
 | During a move, the range's old or new members; before a closing, the targets of a move that may have been forgotten | See [below](#wide-splits) |
 
-A connection closes after 30 s without a frame. The [simulator](internals/testing.md#checks) checks the reason for a new link.
+A connection closes after 30 s without a frame. The [simulator](../../docs/internals/testing.md#checks) checks the reason for a new link.
 
 ## The overlay
 
@@ -35,7 +35,7 @@ length of a row.
 
 | Traffic | Path |
 |---|---|
-| A request of the Rust client | It goes [to a replica](guide/clients.md#routing-and-failover), and needs no relay. |
+| A request of the Rust client | It goes [to a replica](../../docs/guide/clients.md#routing-and-failover), and needs no relay. |
 | A request of a Redis, Python or load-balanced client, at a node without the replica | At most one relay leads to the region's replica. If that relay fails, the grid has a second path. |
 | The same, while the region's replica is down | It leaves the region through a peer or a neighbor, and crosses the other region's grid. |
 | Commands to the configuration log, its plans and its version queries | The same paths, so the log's members need no further links |
