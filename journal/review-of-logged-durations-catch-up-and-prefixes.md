@@ -29,6 +29,9 @@ Two scripts of each run had an absent result after a present one, a present one 
    ended 3 to 5 s late, also without a suspension. I inferred that cause from the scripts and the code. It is the price of not copying the estimate.
 4. **Open, from reading only.** A correction adds the members' remaining times to the corrector's time. If the corrector is itself suspended during that exchange, seconds after the
    origin was, its time is old and the corrected deadline is early. The simulator rejected 10 scripts with a second suspension as outside the fault model.
+5. **Open, from the author's and my reading.** A measurement that the 64 MiB limit drops or refuses protects no key, and a backup has only the stored deadline. The guide states both bounds.
+   A summary of the dropped measurements (the largest excess and the latest deadline) was proposed and not built. A refused measurement has no excess yet, so the summary would miss the worse case.
+   Copies would also spread one lagging replica's excess to every key without a measurement.
 
 The other late runs were the known 5 s after a suspension of over 15 s, or never expired during the script. I traced six of the latter: the key's range or a leg's range was stalled by a power loss and a wipe.
 
