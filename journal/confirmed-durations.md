@@ -54,7 +54,11 @@ My first test of the checkpoint failed only because I had removed the copy's ite
 The measurements also hid three older mutants (`deadline-uses-the-own-clock`, `deadline-trusts-outdated-readings`, `one-member-confirms-a-duration`), which have new scripts.
 `limit_keeps_the_measurement_of_an_early_deadline` uses the new bound, with the same assertions. The cost is one log record of about 40 bytes per deadline, and up to ten syncs per second while deadlines are written. It was not measured by itself.
 
-**What remains:** at the memory bound the smallest excess is dropped, and with only uncompared measurements a new one is not taken. A restored backup has only the logged deadline.
+[The review](review-of-logged-durations-catch-up-and-prefixes.md) found and fixed one more early expiry with three replicas. It also noted that a correction by a suspended node lost the measurement, whose ID has the old deadline.
+A lookup now includes the key's earlier deadlines, as it did for extensions. That has a unit test only.
+
+**What remains** is in the README. At the memory bound the smallest excess is dropped, and with only uncompared measurements a new one is not taken. A restored backup has only the logged deadline.
+One summary of the dropped measurements would close the first, but would delay every key by the largest dropped excess until the latest dropped deadline, and copies would spread that. Buckets by start time would not; they were not built.
 
 ## Changed tests
 

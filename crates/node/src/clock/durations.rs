@@ -293,9 +293,9 @@ impl Durations {
         self.early_keys.pop_front()
     }
 
-    /// Returns for how long the measurement of `deadline_ms` on `key` still runs, and those of the extensions of the hold
-    /// `hold_id`. An early extension stores a later deadline than its command has. One whose command has a later deadline than
-    /// `deadline_ms` has not taken effect, as a retry never does.
+    /// Returns for how long the measurements on `key` still run, with those of the extensions of the hold `hold_id`. A correction
+    /// or an early extension stores a later deadline than the measured command has, so earlier deadlines count too. A command
+    /// with a later one than `deadline_ms` has not taken effect, as a retry never does.
     ///
     /// The result is `None` if it depends on `passed_unix_ms`, and that is unknown.
     pub fn find_remaining_ms(
@@ -307,12 +307,10 @@ impl Durations {
     ) -> Option<u64> {
         let create_id =
             |hold_id, deadline_ms| MeasurementId::new(key.clone(), hold_id, deadline_ms);
-        let extensions = hold_id.into_iter().flat_map(|hold_id| {
-            let ids = create_id(Some(hold_id), 0)..=create_id(Some(hold_id), deadline_ms);
+        let mut measurements = [None].into_iter().chain(hold_id.map(Some)).flat_map(|hold_id| {
+            let ids = create_id(hold_id, 0)..=create_id(hold_id, deadline_ms);
             self.measurements.range(ids).map(|(_, measurement)| measurement)
         });
-        let mut measurements =
-            extensions.chain(self.measurements.get(&create_id(None, deadline_ms)));
         measurements.try_fold(0, |longest_ms: u64, measurement| {
             Some(longest_ms.max(measurement.find_remaining_ms(monotonic_ms, passed_unix_ms)?))
         })
@@ -381,6 +379,17 @@ mod tests {
         durations.remove_finished_measurements(end_ms);
         assert!(durations.measurements.is_empty() && durations.kept_by_excess.is_empty());
         assert_eq!(durations.memory_bytes, 0);
+    }
+
+    /// The node that corrects a deadline may have an old time too.
+    #[test]
+    fn measurement_outlasts_a_correction_that_is_still_early() {
+        let mut durations = Durations::default();
+        let deadline_ms = append_write(&mut durations, &KEY, 100_000, 8_000);
+        let find_remaining_ms =
+            |deadline_ms| durations.find_remaining_ms(&KEY, None, deadline_ms, (100_000, None));
+        assert_eq!(find_remaining_ms(deadline_ms + 3_000), Some(TTL_MS + 1));
+        assert_eq!(find_remaining_ms(deadline_ms - 1), Some(0));
     }
 
     #[test]
