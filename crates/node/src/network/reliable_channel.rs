@@ -178,6 +178,7 @@ impl ReliableChannel {
             self.closed_bytes += body.len();
             self.bodies.push_back(body);
         }
+        self.encoder.finish_body();
         self.open_body.clear();
         self.open_body.shrink_to((2 * size).clamp(64 << 10, 512 << 10));
     }

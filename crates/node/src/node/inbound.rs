@@ -190,6 +190,7 @@ impl Node {
             &mut decoder,
             body,
         );
+        decoder.finish_body();
         self.decoders.insert(sender, decoder);
         self.context.links.finish_frame(sender, header);
         if result.is_err() {

@@ -17,6 +17,7 @@ use epochkv_consensus::{
     EpochNumber, Instance, InstanceId, MAX_MEMBERS, Message, Order, Proposal, RangeId, Timestamp,
     join_payload,
 };
+use epochkv_types::prefetch::prefetch_bytes;
 use postcard::Error::{DeserializeBadEncoding, DeserializeUnexpectedEnd};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,8 @@ const INDEX_FLAG: u8 = 0x02;
 
 /// The entries at which the encoder starts again. They take about 200 kB at each end.
 const MAX_ENTRY_COUNT: usize = 1_024;
+/// One cache miss on an entry takes longer than the prefetch of this many entries.
+const PREFETCHED_ENTRIES_PER_MISS: usize = 16;
 /// The size of the kind and the time that precede the key in a command's payload.
 const KEY_OFFSET: usize = 5;
 
@@ -67,10 +70,40 @@ struct RangeHistory {
     acknowledged: (EpochNumber, u8, u32),
 }
 
+/// The history of each range. It leaves the cache between two bodies, so a busy link prefetches all of it for each.
+#[derive(Debug, Default)]
+struct RangeHistories {
+    entries: FxHashMap<RangeId, RangeHistory>,
+    /// The calls of [`Self::get_entry`] for the current body.
+    lookup_count: usize,
+    needs_prefetch: bool,
+}
+
+impl RangeHistories {
+    fn get_entry(&mut self, range: RangeId) -> &mut RangeHistory {
+        if std::mem::take(&mut self.needs_prefetch) {
+            for id in self.entries.keys() {
+                prefetch_bytes(id, 0..size_of::<(RangeId, RangeHistory)>());
+            }
+        }
+        self.lookup_count += 1;
+        self.entries.entry(range).or_default()
+    }
+
+    /// Predicts from the body that has ended whether a prefetch pays for the next one with a lookup.
+    fn finish_body(&mut self) {
+        if self.lookup_count > 0 {
+            self.needs_prefetch = std::mem::take(&mut self.lookup_count)
+                * PREFETCHED_ENTRIES_PER_MISS
+                >= self.entries.len();
+        }
+    }
+}
+
 /// What the compact messages since [`START`] predict of the next ones.
 #[derive(Debug, Default)]
 struct History {
-    ranges: FxHashMap<RangeId, RangeHistory>,
+    ranges: RangeHistories,
     /// The next offset in each stream of the sender, by its number.
     offsets: FxHashMap<u32, u64>,
     /// The streams with votes, each with the end of the latest one.
@@ -83,7 +116,7 @@ struct History {
 impl History {
     /// Returns whether the next message must be [`START`].
     fn is_full(&self) -> bool {
-        self.ranges.len() + self.offsets.len() + self.votes.len() >= MAX_ENTRY_COUNT
+        self.ranges.entries.len() + self.offsets.len() + self.votes.len() >= MAX_ENTRY_COUNT
     }
 }
 
@@ -178,6 +211,11 @@ impl CompactEncoder {
         true
     }
 
+    /// Notes the end of a body. It does not affect the encoding.
+    pub fn finish_body(&mut self) {
+        self.0.iter_mut().for_each(|history| history.ranges.finish_body());
+    }
+
     fn prepare_history(&mut self, output: &mut Vec<u8>) -> &mut History {
         self.0.take_if(|history| history.is_full());
         self.0.get_or_insert_with(|| {
@@ -192,6 +230,11 @@ impl CompactEncoder {
 pub(crate) struct CompactDecoder(Option<Box<History>>);
 
 impl CompactDecoder {
+    /// Notes the end of a body. It does not affect the decoding.
+    pub fn finish_body(&mut self) {
+        self.0.iter_mut().for_each(|history| history.ranges.finish_body());
+    }
+
     /// Removes the first message, in either form, from `input`.
     #[inline]
     pub fn decode_message(&mut self, input: &mut &[u8]) -> postcard::Result<PeerMessage> {
@@ -230,7 +273,7 @@ impl History {
         output: &mut Vec<u8>,
     ) {
         let Proposal { key_hash, origin, request_number, ref payload } = instance.proposal;
-        let previous = self.ranges.entry(range).or_default();
+        let previous = self.ranges.get_entry(range);
         let mut writer = FieldWriter::new(PROPOSAL, output);
         writer.write_field(range);
         writer.write_unpredicted(POSITION_FLAG, position, previous.predict_position(&self.offsets));
@@ -256,7 +299,7 @@ impl History {
 
     fn decode_proposal(&mut self, flags: u8, input: &mut &[u8]) -> postcard::Result<PeerMessage> {
         let range = decode_next(input)?;
-        let previous = self.ranges.entry(range).or_default();
+        let previous = self.ranges.get_entry(range);
         let predicted = previous.predict_position(&self.offsets);
         let position = read_unpredicted(flags & POSITION_FLAG, predicted, input)?;
         previous.record_position(position, &mut self.offsets);
@@ -297,7 +340,7 @@ impl History {
         InstanceId { lane, index }: InstanceId,
         output: &mut Vec<u8>,
     ) {
-        let previous = &mut self.ranges.entry(range).or_default().acknowledged;
+        let previous = &mut self.ranges.get_entry(range).acknowledged;
         let mut writer = FieldWriter::new(ACKNOWLEDGEMENT, output);
         writer.write_field(range);
         writer.write_unpredicted(POSITION_FLAG, (epoch_number, lane), (previous.0, previous.1));
@@ -311,7 +354,7 @@ impl History {
         input: &mut &[u8],
     ) -> postcard::Result<PeerMessage> {
         let range = decode_next(input)?;
-        let previous = &mut self.ranges.entry(range).or_default().acknowledged;
+        let previous = &mut self.ranges.get_entry(range).acknowledged;
         let (epoch_number, lane) =
             read_unpredicted(flags & POSITION_FLAG, (previous.0, previous.1), input)?;
         let index = previous.2.wrapping_add_signed(read_unpredicted(flags & INDEX_FLAG, 1, input)?);

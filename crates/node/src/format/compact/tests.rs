@@ -102,7 +102,7 @@ fn history_of_many_ranges_stays_bounded() {
             &mut decoder,
         );
         let History { ranges, offsets, votes, .. } = &**decoder.0.as_ref().unwrap();
-        assert!(ranges.len() + offsets.len() + votes.len() <= MAX_ENTRY_COUNT + 1);
+        assert!(ranges.entries.len() + offsets.len() + votes.len() <= MAX_ENTRY_COUNT + 1);
     }
 }
 
