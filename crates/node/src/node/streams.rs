@@ -3,7 +3,7 @@
 //! Most of these inputs are the only one of their range in a cycle, and find it outside the cache. So each batch takes
 //! several passes, in which one pass starts the loads that the next one needs.
 
-use epochkv_consensus::{BootId, Instance, NodeId, RangeId};
+use epochkv_consensus::{BootId, Instance, NodeId};
 use epochkv_types::prefetch::{prefetch_bytes, prefetch_whole};
 
 use crate::Node;
@@ -32,7 +32,7 @@ impl Node {
         proposal: ReceivedProposal,
         proposals: &mut Vec<ReceivedProposal>,
     ) {
-        self.prefetch_range(proposal.entry.range);
+        self.ranges.prefetch_range(proposal.entry.range);
         proposals.push(proposal);
         if proposals.len() == BATCH_SIZE {
             self.handle_proposals(sender, proposals);
@@ -65,16 +65,12 @@ impl Node {
         let now_us = context.get_time_us();
         context.streams.take_due_work(&mut context.links, now_us, |work| due_work.push(work));
         for batch in due_work.chunks(BATCH_SIZE) {
-            batch.iter().for_each(|work| self.prefetch_range(work.get_range()));
+            batch.iter().for_each(|work| self.ranges.prefetch_range(work.get_range()));
             batch.iter().for_each(|work| self.prefetch_poll(work));
             batch.iter().for_each(|work| self.schedule_work(work));
         }
         due_work.clear();
         self.due_work = due_work;
-    }
-
-    fn prefetch_range(&self, id: RangeId) {
-        self.ranges.find(id).into_iter().for_each(prefetch_whole);
     }
 
     fn prefetch_poll(&self, work: &DueWork) {

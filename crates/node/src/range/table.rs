@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use epochkv_consensus::{Closing, Epoch, EpochNumber, KeyInterval, LogPosition, NodeId, RangeId};
+use epochkv_types::prefetch::prefetch_whole;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::key_index::KeyIndex;
@@ -14,6 +15,9 @@ use super::lost_replicas::LostReplicas;
 use super::peer_events::PeerEvents;
 use super::visits::{VisitMarks, VisitSchedule};
 use super::{Range, RangeTotals};
+
+/// The size of the bit set of prefetched ranges, in words of 64 bits.
+const PREFETCH_WORD_COUNT: usize = 32;
 
 /// What remains of a replica that was split or moved away.
 #[derive(Clone, Debug, Default)]
@@ -76,6 +80,8 @@ pub(crate) struct RangeTable {
     visits: VisitSchedule,
     /// The ranges that were handed out for a change since [`Self::refresh_totals`].
     changed: Vec<RangeId>,
+    /// A bit for each range that was prefetched since [`Self::refresh_totals`]. Ranges may share a bit.
+    prefetched: [u64; PREFETCH_WORD_COUNT],
     totals: RangeTotals,
     /// The earliest deadline of a key in each replica that has one, as of [`Self::refresh_totals`].
     deadlines: BTreeSet<(u64, RangeId)>,
@@ -134,6 +140,17 @@ impl RangeTable {
     /// Returns a replica. Its connected members and holders may still include a node whose link has been reset.
     pub fn find(&self, id: RangeId) -> Option<&Range> {
         self.ranges.get(&id).map(Box::as_ref)
+    }
+
+    /// Starts to load range `id` into the cache, at most once in a flush.
+    pub fn prefetch_range(&mut self, id: RangeId) {
+        let index = id.0 as usize;
+        let (word, bit) =
+            (&mut self.prefetched[index / 64 % PREFETCH_WORD_COUNT], 1 << (index % 64));
+        if *word & bit == 0 {
+            *word |= bit;
+            self.find(id).into_iter().for_each(prefetch_whole);
+        }
     }
 
     pub fn find_mut(&mut self, id: RangeId) -> Option<&mut Range> {
@@ -291,6 +308,7 @@ impl RangeTable {
 
     /// Runs at each flush: counts the changed ranges again, and makes those with new requests on any member urgent.
     pub fn refresh_totals(&mut self) {
+        self.prefetched.fill(0);
         for id in self.changed.drain(..) {
             let Some(range) = self.ranges.get_mut(&id) else { continue };
             let first_deadline_ms = range.data.durable.state.find_first_deadline_ms();
