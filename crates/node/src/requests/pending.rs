@@ -32,6 +32,8 @@ impl PendingTable {
 
     pub fn take_request_number(&mut self) -> u64 {
         self.slots.push_back(None);
+        // The next request's slot was last used a round trip ago, and has left the cache.
+        self.slots.back().into_iter().for_each(epochkv_types::prefetch::prefetch_next);
         self.base + self.slots.len() as u64
     }
 
