@@ -72,6 +72,8 @@ pub struct BenchArguments {
     #[arg(long, value_name = "N")]
     workers_per_region: Option<usize>,
     /// The least time between two batches of a worker. A longer one saves CPU time, and counts as latency [default: 400]
+    // At 2,000 the generator takes about a third less CPU time. It is off by default, because the reported latencies
+    // include the wait. Set it when the generator is short of CPU time. See `journal/cost-of-a-cycle.md`.
     #[arg(long, value_name = "MICROSECONDS", value_parser = clap::value_parser!(u64).range(..=100_000))]
     batch_interval_us: Option<u64>,
     #[command(flatten)]
