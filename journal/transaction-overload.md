@@ -63,3 +63,9 @@ each hold's key stays one, while every part names and informs all other keys.
   bookings of four seconds failed. At three times that capacity 289 requests timed out, against 27,508 without the windows. Bounding the frames of one cycle would remove the cause.
 - A chain of waits on one key causes no processing delay, so no window limits it.
 - Nothing was measured on 45 nodes, nor was the slow start's cost for the opening.
+
+## The test near the capacity
+
+`half_of_the_capacity_is_not_refused` reaches 54% of the capacity, so it cannot notice a window that refuses too early. A test near the capacity must assert that every booking has a result, and that the p99 stays
+within the 500 ms that define the capacity. `gradual_rise_to_nine_tenths_of_the_capacity_is_not_refused` does so, for a rise to 90% in five seconds and four seconds at that rate. It passed without a change of
+the product, and was not run against a mutant. The sudden step from 50% to 90% has no test; it remains a known issue.
