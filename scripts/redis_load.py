@@ -9,6 +9,7 @@ unless its history is linearizable.
 
 import argparse
 import asyncio
+import gc
 import json
 import math
 import random
@@ -269,6 +270,8 @@ def main() -> None:
         default=0.0,
         help="the share of the registers that have two keys",
     )
+    # A full collection visits the whole history, and would delay the requests.
+    gc.disable()
     sys.exit(0 if check_history(asyncio.run(run_load(parser.parse_args()))) else 1)
 
 
