@@ -47,6 +47,8 @@ recur in these runs. In the mix, writes now get 98% of their own capacity, besid
 
 A client with 8,000 operations/s ran beside one with 450,000, on five nodes with two CPUs. It lost 8,520 of 192,474 requests before, and none after, with a write p99 of 677 ms. That is one run each.
 
+A review found a fault of the first version: a read whose hedge was shed lost its timer, and with it its timeout. `read_whose_hedge_is_shed_keeps_its_timeout` failed before the fix.
+
 ## What remains
 
 - Just above the capacity, the start of the window still costs a quarter of the goodput for several seconds, in both builds: 73,000 offered writes/s gave 54,000 before and 47,000 after.

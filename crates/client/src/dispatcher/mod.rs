@@ -275,13 +275,14 @@ impl Dispatcher {
                 format!("request_size {request_size} exceeds max_request_size {max_size}");
             return self.finish(tag, Err(Refusal::invalid(message)));
         }
+        let mut shedding_index = None;
         if let Some(index) = index {
             pending.record_attempt(index, self.now);
             let connection = &mut self.router.connections[index];
-            if !connection.admit_request(pending.request.find_request_id().is_none()) {
-                return self.refuse_congested_attempt(index, tag);
+            match connection.admit_request(pending.request.find_request_id().is_none()) {
+                true => connection.queue.push_back(request),
+                false => shedding_index = Some(index),
             }
-            connection.queue.push_back(request);
         }
         self.needs_flush = true;
         // Later hedges wait longer, so that a stalled range does not multiply the load.
@@ -290,6 +291,10 @@ impl Dispatcher {
             if pending.attempt_count == 1 { request_size / WRITE_SIZE_PER_HEDGE_DELAY } else { 0 };
         let delay = self.connector.options.hedge_delay * (hedge_count + upload_count) as u32;
         self.pending.set_timer(tag, self.now + delay);
+        // The refusal of a hedge sets no timer, so it follows the one above.
+        if let Some(index) = shedding_index {
+            self.refuse_congested_attempt(index, tag);
+        }
     }
 
     fn handle_timer(&mut self, tag: u64) {

@@ -342,6 +342,17 @@ fn lasting_overload_refuses_reads_before_writes() {
 }
 
 #[test]
+fn read_whose_hedge_is_shed_keeps_its_timeout() {
+    let mut harness = Harness::new();
+    harness.submit(Request::Get("key".into()));
+    let first = harness.expect_attempt(Duration::ZERO);
+    harness.dispatcher.router.connections[1 - first.0].is_shedding = true;
+    assert!(harness.advance_time(SECOND).is_empty());
+    harness.advance_time(harness.dispatcher.connector.options.timeout);
+    assert!(harness.take_completion().outcome.is_err());
+}
+
+#[test]
 fn large_write_is_hedged_only_past_a_silent_node() {
     let mut harness = Harness::new();
     let value = vec![0; MAX_HEDGED_WRITE_SIZE].into();
