@@ -45,6 +45,7 @@ endif
 # Stages without timeouts.
 
 lint model-check: fetch
+lint: setup-lint
 simulator: build-simulator
 mutants model-check-mutants store-mutants: setup-mutants
 lint:
