@@ -99,6 +99,10 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [The cost of a cycle](cost-of-a-cycle.md)
 - [Batches and asyncio in Python](python-batches.md)
 - [Lua scripts in the Redis frontend](redis-scripts.md)
+- [One client's share of a node](client-shares.md)
+- [The request queue under overload](request-queue.md)
+- [Token names and prefixes](token-prefixes.md)
+- [Generated reference pages](generated-reference-pages.md)
 
 ## Testing
 
@@ -139,6 +143,10 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [Review of the changed tests](review-of-changed-tests.md)
 - [Review of increments and of confirmed durations](review-of-storage-and-durations.md)
 - [Review of watches and incremental backups](review-of-watches-and-backups.md)
+- [The promise check before 0.4.0](promise-check-0.4.0.md)
+- [Review of the dropped tests, and of upgrades at size](review-of-dropped-tests.md)
+- [Review of logged durations, `is_caught_up` and token prefixes](review-of-logged-durations-catch-up-and-prefixes.md)
+- [Review of the rewritten manual](review-of-the-manual.md)
 
 ## Measurement
 
@@ -149,6 +157,10 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [Runs on separate machines](separate-machines.md)
 - [Five replicas of 67 million records](large-nodes.md)
 - [Earlier measurements of the cost of the fixes in 0.3.0](cost-of-fixes.md)
+- [The measurements of release 0.4.0](measurements-0.4.0.md)
+- [The three failures at scale, with default settings](three-failures-at-scale.md)
+- [300 nodes with Redis clients and transactions](redis-clients-on-300-nodes.md)
+- [A return without spare CPU time](return-without-spare-cpu.md)
 
 ## Targets
 

@@ -28,6 +28,8 @@ pub enum ReadMode {
     /// delay. Turn it on where reads dominate and the hosts run chrony or ClockBound. See `journal/local-reads.md`.
     BoundedClock,
     /// At a Multi-Paxos leader, from its lease and a second clock. A read can be stale if both clocks stop, or run 25% slower than a member's.
+    // It saves the round trip for clients in the leader's region. Turn it on where one region sends most requests, and no
+    // machine is suspended. See `journal/bugs/consensus/lease-reads-by-default.md`.
     Lease,
     /// With a majority round trip, which assumes nothing about clocks.
     Quorum,

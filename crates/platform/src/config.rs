@@ -76,6 +76,8 @@ pub struct ServerConfig {
     pub token_file: Option<PathBuf>,
     /// Whether the Redis protocol accepts a counter update outside `ONCE`. It is off because a client's resend can then
     /// apply the update twice.
+    // Turn it on for libraries such as rate limiters, which cannot send `ONCE` and tolerate a repeated update.
+    // See `journal/bugs/clients/resent-write-without-id.md`.
     #[serde(default)]
     pub allow_counters_without_id: bool,
     /// Whether every interface refuses a write without a request ID, so that no resend can apply a write twice. It
