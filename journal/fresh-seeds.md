@@ -1,0 +1,49 @@
+# Fresh seeds before 0.4.0
+
+All families ran in turn on six CPUs of a loaded machine. The columns name the code of each simulator, and its first seed.
+The second has the three fixes below; the workspace was rebased while it was being linked.
+
+| Family | `21676468`, 40,000,000 | `2871329b`, 41,000,000 | `cb2ce50d`, 42,000,000 |
+|---|--:|--:|--:|
+| `default` | 520 | 600 | 650 |
+| `batches` | 520 | 600 | 650 |
+| `damage-catch-up` | 520 | 600 | 650 |
+| `damage-split` | 520 | 600 | 650 |
+| `slow-opening` | 520 | 600 | 650 |
+| `slow-sync` | 520 | 600 | 650 |
+| `frozen-host` | 520 | 600 | 650 |
+| `streams` | 520 | 600 | 650 |
+| `late-commands` | 520 | 600 | 650 |
+| `abandoned-moves` | 520 | 600 | 650 |
+| `rollbacks` | 520 | 600 | 650 |
+| `oldest-upgrade` | 520 | 600 | 650 |
+| `transactions` | 520 | 1,800 | 1,800 |
+| `transaction-faults` | 520 | 600 | 600 |
+| `transaction-recovery` | 520 | 1,800 | 1,800 |
+| `transaction-order` | 520 | 600 | 600 |
+| `holds` | 520 | 1,800 | 1,800 |
+| `capacity` | 520 | 550 | 600 |
+| `watches` | 520 | 550 | 600 |
+| `local-reads` | 520 | 550 | 600 |
+| `local-read-transactions` | 520 | 550 | 600 |
+| `local-read-faults` | 520 | 550 | 600 |
+| All | 11,440 | 16,550 | 17,400 |
+
+## Failures
+
+| Seed | Finding | State |
+|---|---|---|
+| 9001836 and 9002162 of `transaction-recovery`, from an earlier run | [An answer lacked the result of a delete](bugs/transactions/vote-before-found-record.md). | Fixed |
+| 40001361 of `transactions` | The same symptom. It passes with the fixes. | Fixed |
+| 9003159 of `transaction-recovery`, from an earlier run | [A named member never got its range](bugs/consensus/named-member-between-short-epochs.md). | Fixed |
+| 40000039 of `watches` | [An incomplete salvage merged two orders](bugs/salvage/undecided-write-before-executed-one.md). | Fixed |
+| 41004295 of `batches` | The final phase has about 2,200 open writes to resolve in 60 s. With `max_range_backlog` 8 and long delays, the cluster finishes a steady 28 per second, and refuses the others as overloaded. | Still fails |
+| 41015946 of `rollbacks` | A salvage of all directories reports a range as incomplete, because they do not show which of two conflicting writes committed. The check requires a complete salvage, although this scenario does not pass `--latest-directories`. | Still fails |
+
+The last two also fail before the fixes. Both look like expectations of the simulator that the product does not promise, and neither shows a wrong answer.
+The votes of the second were not inspected. Both checks are unchanged.
+
+## CPU time
+
+With fat LTO, a seed takes 0.10 s in `slow-opening`, 0.11 s in `local-reads`, 0.17 s in `transaction-recovery` and `transaction-order`,
+0.47 s in `transaction-faults` and `local-read-faults`, and 0.14 to 0.33 s in the other families. Each figure is the mean of 100 or 200 seeds.
