@@ -123,6 +123,7 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [Checking transactions that return no versions](transaction-checker.md)
 - [Transactions in the simulator](transaction-simulation.md)
 - [The 29 ways in which 0.3.0 lost data or answered wrongly](wrong-answers-of-0.3.0.md)
+- [Fresh seeds before 0.4.0](fresh-seeds.md)
 
 ## Reviews
 
@@ -161,13 +162,14 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [The three failures at scale, with default settings](three-failures-at-scale.md)
 - [300 nodes with Redis clients and transactions](redis-clients-on-300-nodes.md)
 - [A return without spare CPU time](return-without-spare-cpu.md)
+- [Prefetching before 0.4.0](prefetching-before-0.4.0.md)
 
 ## Targets
 
 | Target of 0.4.0 | Measured | Result |
 |---|---|---|
-| Each of the 29 wrong answers is fixed, an upgrade step or in the fault model | [All 29](wrong-answers-of-0.3.0.md). The test of receipts during a split passes without its fix. | Met, with that gap |
-| An independent check of the six changes and their replaced tests | [V](review-of-versions.md) and [R](review-of-redis.md) now have one. Eight dropped upgrade tests and 18 Redis tests were judged by name, and recordings have 500 rows, not 20,000. | **Partly met** |
+| Each of the 29 wrong answers is fixed, an upgrade step or in the fault model | [All 29](wrong-answers-of-0.3.0.md) | Met |
+| An independent check of the six changes and their replaced tests | [V](review-of-versions.md), [R](review-of-redis.md), and [the dropped tests](review-of-dropped-tests.md), whose lost coverage is restored. [A few tests of the quorum rule](review-of-quorums.md) were not read. | Met, with that gap |
 | Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`. CI has go-redis 5; 9.7.3 ran [in the review](review-of-redis.md). | Met |
 | The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
 | Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
@@ -176,13 +178,13 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
 | The opening's cores and write p99 are no worse than at `95d4efa8` | `466a58d4`: 14.2, 14.9, 14.3 cores at 242, 238, 239 ms. `95d4efa8`: 13.0, 12.9, 12.7 at 240, 240, 239. Alternating on a quiet machine, thin LTO, 45 nodes; every check passed. | **Missed**: 11% more cores |
 | Redis pipelines on many keys are no slower than at `95d4efa8` | [40 to 110% slower under `ONCE`](redis-transactions.md); otherwise 0 to 44%, on a busy machine | **Missed** |
-| Transactions, holds, expiry and snapshots in every interface | Built. Independent tests of [bookings](review-of-bookings.md), [Redis](review-of-redis.md) and [snapshots](review-of-snapshots.md) found no partial or repeated booking. A suspension [followed at once by a majority's restart](review-of-storage-and-durations.md) can still make a deadline early. | Met, with that bug |
+| Transactions, holds, expiry and snapshots in every interface | Built. Independent tests of [bookings](review-of-bookings.md), [Redis](review-of-redis.md) and [snapshots](review-of-snapshots.md) found no partial or repeated booking. After a suspension, a key can still [expire early](confirmed-durations.md#measurements-in-the-log-and-in-copies) in a restored backup or at a memory bound. | Met, with that wrong answer |
 | Multi-leg opening: p99 of 270 ms | 331, 310, 302 at 20.6 cores, without a failure, at `466a58d4`. [The changes](transaction-speed.md). | **Missed** |
-| 100,000 bookings/s at 300 ms, beside PostgreSQL | 44% fail; 276 to 286 ms at 40,000/s. PostgreSQL was not run. | **Missed** |
+| 100,000 bookings/s at 300 ms, beside PostgreSQL | 45 nodes: 44% fail; 276 to 286 ms at 40,000/s. [Five nodes](measurements-0.4.0.md) hold 10,000/s below 1 s on 3 to 4.4 cores; batched PostgreSQL holds 100,000/s on 1.3 to 1.8. | **Missed** |
 | Twelve keys: 300 ms | They collapse at 11,250/s; 279 ms at 6,000/s | **Missed** |
 | Sold-out legs with cancellations: 300 ms | 276 | Met |
-| 100,000 holds expire: back within 3 s, same p99 | [With 20,000 on three CPUs](transaction-overload.md), no booking fails, the p99 doubles, and 56% of the holds take over 5 s | **Missed** |
-| A killed node: no failed booking, worst second 1,000 ms | No failure; 1,129 ms in one run | **Missed** |
+| 100,000 holds expire: back within 3 s, same p99 | [The median delay is 3.4 s in one run, and over 5 s in two](measurements-0.4.0.md). The p99 rises from about 270 to 800 to 1,258 ms. No booking fails. | **Missed** |
+| A killed node: no failed booking, worst second 1,000 ms | [0.7, 2.8 and 3.3% of the writes fail](measurements-0.4.0.md) on a saturated machine | **Missed** |
 | Single-key opening within 3% | p99 2% higher, cores 5% higher | **Missed** |
 | 100,000 fresh seeds; the design's mutants | [18,000 at earlier commits](transaction-simulation.md). [Of 18,000 more, three fail](ci-graph.md#fresh-seeds). The rule of amendment 1 has no mutant. | **Open** |
 | Resident memory under overwrites: 1.5 times the data | [1.42](capacity.md) on a node with 5 million records; [1.16](page-size.md) in the store with growing values | Met at that size |
@@ -191,18 +193,18 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 | Five replicas of 67 million records for 15 minutes, through a restart and a rebuild | [249 million operations are linearizable](large-nodes.md); 0.6 to 1.5% failed in the phases with a fault | Met once, with those failures |
 | Restore of 1,000,000 records/s; rebuild in 90 s with the p99 within 10% (B5) | [320,000](snapshots.md); [455 s](large-nodes.md) on links of 61 MB/s, and the p99 rose from 305 to 410 to 550 ms | **Missed** |
 | A clean reboot needs no operator (B6) | [With `durable_marker`](clean-stops.md); otherwise the status prints the command. No real reboot ran. | Met |
-| Goodput of 90% at three times the capacity (B7) | [Bookings](transaction-overload.md): 5,945/s at a capacity of about 5,500, in one run of 15 nodes. Single keys, and the stalls of a returning node and of a greedy client: not started. | **Partly met** |
+| Goodput of 90% at three times the capacity (B7) | [Writes alone](request-queue.md): 95 to 97%. In the mix, writes keep 98% and reads are shed first, so results per second are 44%. [Bookings](transaction-overload.md): 108% in one run. [A greedy client](client-shares.md) starves no other address. [A returning majority](return-without-spare-cpu.md) still fails requests for 9 to 10 s. | **Partly met** |
 | SIGTERM fails no call (B8); `/healthz` during a recovery (B9) | Fixed, each with a test | Met |
 | Opening: 8 cores and 230 ms; night: 3.5 cores | The opening as above. [Night: 5.5 to 5.9](cost-of-a-cycle.md). | **Missed** |
 | Bytes between regions per write: 600 in the opening, 1,200 at night | [678; 1,557](bytes-between-regions.md). With `sparse_repair`, 580; 1,177. | **Missed** by default |
 | Get in half of etcd's time; put in at most etcd's | [0.87 against 1.35 ms; 2.43 against 2.30](cost-of-a-cycle.md) | **Missed** |
-| Four times the peak; shorter stalls after a failure | Not started | **Open** |
+| Four times the peak; shorter stalls after a failure | [Half of the writes fail at four times the peak](measurements-0.4.0.md); none at twice. Worst second: kill 652 to 987 ms (target 550), pause 1,272 to 1,929 (650), region 2,156 to 2,740 (1,000). Not worked on. | **Missed** |
 | Local reads: p50 of 2 ms, p99 of 10, cores within 20% | [3.5 ms, 8.9 to 11.3 ms, 2.2 times the CPU time](local-reads.md), on 10 nodes of a busy machine. [An independent test](review-of-local-reads.md) with one shared clock found no stale read. | **Missed** |
-| Watches: 150,000 writes/s for 10% more cores, 150 ms, 10,000 idle ones | [3% more; 26 to 83 ms; at most 255 MiB](watches.md), on five nodes. [An independent test](review-of-watches-and-backups.md) found no missed state. | Met on five nodes |
-| An increment's size and time follow the changes; a backup adds at most 10% to the p99 | [The size does, the time partly; at most 7.7%, but 47% in the worst second](incremental-backups.md), on five nodes | **Partly met** |
-| 18 cases of Redis libraries, and a lock through a kill | [In `.ci/suites/redis`](redis-scripts.md). Scripts and the Python batches have had no independent test. | Met |
+| Watches: 150,000 writes/s for 10% more cores, 150 ms, 10,000 idle ones | [Five nodes](watches.md): 3% more; 26 to 83 ms; at most 255 MiB. [45 nodes](measurements-0.4.0.md): no more cores, 33 and 105 ms; in a third run 43% of the writes failed, for an unknown reason. [An independent test](review-of-watches-and-backups.md) found no missed state. | Met in two of three runs |
+| An increment's size and time follow the changes; a backup adds at most 10% to the p99 | [The size does, the time partly](incremental-backups.md). [A full backup on 45 nodes](measurements-0.4.0.md) adds 10, 1 and 4% to the p99. | **Partly met** |
+| 18 cases of Redis libraries, and a lock through a kill | [In `.ci/suites/redis`](redis-scripts.md). [The promise check](promise-check-0.4.0.md) found two lost or misreported script writes, which are fixed. | Met |
 | Python: 50,000 requests/s | [Batches 52,000 to 106,000; asyncio 52,000 to 78,000, and 34,000 to 54,000 across five regions](python-batches.md) | Met, except asyncio across regions |
-| Part C, containers, named tokens | [Manifests and a Node.js client are tested](containers.md); the image was never built. `ipv4:A,B`, the dashboard's four faults, and tokens' names and prefixes remain. | **Partly met** |
+| Part C, containers, named tokens | [Manifests and a Node.js client are tested](containers.md); the image was never built. [Tokens](token-prefixes.md) and the dashboard's four faults are done. The script of `ipv4:A,B` still fails, because `h2` rejects that authority. | **Partly met** |
 | The promise check, the final measurements and the manual | Not started | **Open** |
 
 ### Targets of 0.2.0
