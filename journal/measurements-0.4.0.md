@@ -167,3 +167,50 @@ The generator used 0.97 of its one core in the failed run at 200,000/s, and 0.57
 | etcd | 2554, 2555, 2468 | inf | 38, 59, 58 |
 
 A region sends six bookings per second, so a gap includes the wait for its next arrival. MongoDB's gap was not examined, and the delay proxy may lengthen it: it accepts connections to a dead member. In a rehearsal on another machine it was 3,089.
+
+## Series 3: `7640294d`, thin LTO, 45 nodes
+
+No request failed. The local reads and the killed node ran at half the rate, because series 1 had saturated the machine with both.
+
+### The backup and the feed again
+
+Withheld 158, 28 and 4. The backups took 7.9, 7.0 and 7.2 s for 623, 618 and 619 MiB.
+
+| Phase | Write | Cores | Lag |
+|---|---|---|---|
+| Reference | 204/242/244, 203/242/244, 202/241/250 | 15.5, 15.4, 15.1 | 4, 4, 5 |
+| Backup | 209/252/285, 204/242/246, 203/242/254 | 15.7, 15.2, 15.0 | 8, 5, 5 |
+| The feed lists all keys | 210/298/367, 210/249/256, 204/243/252 | 15.6, 15.6, 15.3 | 29, 6, 4 |
+| Feed | 291/875/1083, 209/251/272, 201/241/244 | 13.2, 15.3, 15.6 | 431, 8, 5 |
+
+The feed delivered 128,436, 124,055 and 123,700 events/s, with p99 delays of 206 to 404, 0 to 26, and 0 to 39 ms by region.
+These runs sampled `/proc/stat` every 2 s. In run 1 the steal time was 9 to 13 CPUs in the slow seconds and at most 2 before them; in run 2 at most 2, and in run 3 under 1.
+That suggests the host as the cause of series 1's collapse too. But three of six runs became slow in that same last phase, and whether the feed's memory or the run's length provokes the host was not separated.
+
+### Local reads at half the peak
+
+Withheld 31, 16 and 1 for both settings together.
+
+| Phase | Figure | `bounded-clock` | `quorum` |
+|---|---|---|---|
+| Clean | Write | 204/243/261, 203/235/246, 201/231/233 | 196/233/236, 196/232/233, 196/232/240 |
+| | Virginia's write p50 | 200, 200, 199 | 130, 129, 129 |
+| | Read | 4.5/42/61, 4.4/29/43, 4.2/25/35 | 191/223/229, 191/221/225, 192/223/234 |
+| | Read p99 of the hot keys | 44, 36, 31 | 226, 223, 225 |
+| | Read p99 of the other keys | 41, 23, 20 | 221, 220, 222 |
+| | Cores | 19.9, 20.2, 20.1 | 10.4, 10.4, 9.9 |
+| | Bytes | 868, 870, 875 | 861, 864, 865 |
+| | Lag | 8, 5, 4 | 2, 2, 6 |
+| A node killed | Write | 209/395/682, 205/373/627, 203/362/608 | 199/369/613, 197/359/592, 199/367/618 |
+| | Read | 5.0/118/507, 4.8/111/461, 4.3/102/423 | 192/322/700, 192/322/679, 192/322/701 |
+| | Stall | 846, 781, 801 | 750, 759, 783 |
+
+Every region's read p50 was 4.1 to 4.7 ms. The nodes take about 20 cores at half the peak and at the whole, so that figure is probably the machine's limit and not their need.
+
+### Transactions
+
+| Workload | Withheld | Bookings | Cores | Bytes | Other figures |
+|---|---|---|---|---|---|
+| `node-failure` at half the rate | 9, 6, 4 | 235/435/809, 235/437/822, 235/436/743 | 16.4, 16.3, 16.2 | 1576, 1574, 1573 | All writes' worst second 636, 625, 629; stall 2020, 2020, 1866 |
+| `bookings-alone` at 40,000/s | 20, 26, 9 with the next row | 260/635/1106, 242/286/321, 244/310/349 | 20.2, 20.1, 20.0 | 2989, 2969, 2976 | Slowest write 2393, 528, 535 |
+| `sold-out` | | 233/270/322, 239/294/326, 231/265/286 | 16.6, 16.8, 15.8 | 3359, 3348, 3367 | |
