@@ -148,6 +148,7 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [Review of the dropped tests, and of upgrades at size](review-of-dropped-tests.md)
 - [Review of logged durations, `is_caught_up` and token prefixes](review-of-logged-durations-catch-up-and-prefixes.md)
 - [Review of the rewritten manual](review-of-the-manual.md)
+- [Review of the release](review-of-the-release.md)
 
 ## Measurement
 

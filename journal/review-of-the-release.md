@@ -80,3 +80,11 @@ or model-check bound changed.
 - The manual and the page generators. Command-line flags were not searched for switches.
 - The two seeds that [still fail](fresh-seeds.md#failures).
 - Most new tests. None was seen to fail without its fix.
+
+## Follow-up, by the author of the durations
+
+Not reviewed again:
+
+- The link check exempts a target only if it was planned **and** the sender still awaits it, which is stricter than both earlier forms.
+- `idle_readers_exclude_clients.py` is restored, since its limit of 4 still shows the bug. `idle_readers_do_not_exclude_a_writer_of_the_same_host` covers the role, and failed with the role ignored.
+- `scripts/build-with-profile` says why it is not the default.

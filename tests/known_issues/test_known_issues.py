@@ -37,6 +37,7 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/slow_upload_times_out.py",
     "tools/slow_scan_times_out.py",
     "tools/add_old_node_during_rise.py",
+    "tools/idle_readers_exclude_clients.py",
     "tools/copy_with_same_name_rejects_original.py",
     "tools/duplicate_id_displaces_stopped_node.py",
     "tools/init_after_loss_of_all_files.py",

@@ -50,7 +50,10 @@ impl Simulation {
         for &OutgoingFrame { node: receiver, .. } in frames {
             if dials.links.insert((sender, receiver)) {
                 dials.links.insert((receiver, sender));
-                let is_move_target = |range| dials.move_targets.contains(&(range, receiver));
+                let is_move_target = |range| {
+                    dials.move_targets.contains(&(range, receiver))
+                        && node.list_awaited_move_targets(range).contains(&receiver)
+                };
                 let has_reason = node.may_dial(receiver)
                     || node.list_range_ids().into_iter().any(is_move_target);
                 match (has_reason, is_settled) {

@@ -222,6 +222,22 @@ async fn idle_connections_of_one_host_do_not_exclude_another() {
 }
 
 #[tokio::test]
+async fn idle_readers_do_not_exclude_a_writer_of_the_same_host() {
+    let tokens = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&tokens, "read read-0123456789abcdef\nwrite write-0123456789abcdef\n").unwrap();
+    let lines = format!("token_file = {:?}\nlimits.max_connections = 32", tokens.path());
+    let (_node, address) = start_redis_node(&lines).await;
+    let open_session = |role: &str| {
+        let mut socket = connect_socket(address, b"");
+        let command = format!("AUTH {role}-0123456789abcdef\r\n");
+        (read_first_line(&mut socket, command.as_bytes()) == "+OK\r\n").then_some(socket)
+    };
+    let readers = Vec::from_iter(std::iter::from_fn(|| open_session("read")));
+    assert_eq!(readers.len(), 28);
+    assert!(open_session("write").is_some());
+}
+
+#[tokio::test]
 async fn incomplete_uploads_of_one_host_do_not_refuse_the_large_command_of_another() {
     const VALUE_SIZE: usize = 512 << 10;
     let (_node, address) = start_redis_node("settings.max_data_bytes = 268435456").await;
