@@ -89,3 +89,24 @@ In the first run the longest took 0.36 s of CPU time, at a limit of 0.25 s.
 - Expired cursors and watchers that fall behind on purpose, and the Python client's synchronous watch.
 - Whether the abort of a transfer between nearly empty accounts was justified. Only their sums and bounds were checked.
 - Throughput, latency and scale. One round on five nodes applied only 606 of 100,000 transactions, which came in bursts far above its capacity while nodes were rebuilt.
+
+## The repeat on the final code
+
+The author of the durations ran the tester's script unchanged, on the product code of `e64be474`: 15 rounds with seeds from 700, at a load average of 90 to 300.
+It had 239,186 applied writes, 539,101 single-key results, 16,298 transactions, 24,176 scripts, 290,980 watch events, 35 backups and 27 emptied nodes. **Two of its 19 verdicts failed.** No write was lost or repeated, and no last state was missed.
+
+| Verdict | What happened |
+|---|---|
+| Watches | A round without faults had six skipped versions. The harness assumes that such a round has no moves, but this one had a spare node, and the balancer moved replicas. |
+| The checks can fail | One of 32 falsified records, a stale read of the bank, was not reported. The falsification does not check that the read it repeats is out of date. Not examined further; the rollback control failed as it should. |
+
+The watch round was then repeated, with a copy of the harness that saves the ranges' histories:
+
+| Nodes | Rounds | Skips |
+|---|---|---|
+| Three, so that nothing can move | 8 | None |
+| Four, with the histories of ten sample keys | 3 | 11: 9 in key groups with a move, and 2 in a part of a split whose history was not saved |
+| Four, with every range's history | 5 | 25: 23 in ranges that moved, and **2 in one that did not** |
+
+The manual allows skips after a move. The last two are unexplained. The design also ends a subscription when its source is silent for 2 s, is suspected or stops voting, which that load can cause; the counters were not saved.
+The guide now names that case, and it is a known issue.

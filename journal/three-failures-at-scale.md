@@ -51,3 +51,17 @@ Five nodes have 200 ranges, `--rate-scale 0.055` and 300 s of swings, at `a205de
 
 With 45 nodes and quorum reads, 445 and 544 ranges switched in the 15 s before the swings, directly after the load of the keys. With one node per region, bounded-clock reads gain nothing at the p99 during the swings.
 They also used 1.5 to 1.9 times the CPU time of quorum reads. The full 600 s of swings did not run.
+
+## The repeat on the final code
+
+One run each, on the product code of `e64be474`, beside seeds and mutants. Every check passed.
+
+| Run | Failed | Write p99 in ms |
+|---|---|---|
+| Large switch | 0 of 599,069 | 3,421 |
+| The same with transactions | 8,791 of 104,641 | infinite |
+| 30% conflicts; with transactions | 0; 0 | 227; 246 |
+| 90 s of delay swings, with single keys and transactions and both kinds of reads | 0, and no switch during the swings | 408 to 413 |
+| 300 nodes with Redis clients and transactions, through a region's restart and an overload | 19,755 of 245,000; healthy 3 s after each | |
+
+Data and backups of the four formats with 21,000 keys, and the upgrade from 0.3.0 under load, passed again too.
