@@ -214,3 +214,39 @@ Every region's read p50 was 4.1 to 4.7 ms. The nodes take about 20 cores at half
 | `node-failure` at half the rate | 9, 6, 4 | 235/435/809, 235/437/822, 235/436/743 | 16.4, 16.3, 16.2 | 1576, 1574, 1573 | All writes' worst second 636, 625, 629; stall 2020, 2020, 1866 |
 | `bookings-alone` at 40,000/s | 20, 26, 9 with the next row | 260/635/1106, 242/286/321, 244/310/349 | 20.2, 20.1, 20.0 | 2989, 2969, 2976 | Slowest write 2393, 528, 535 |
 | `sold-out` | | 233/270/322, 239/294/326, 231/265/286 | 16.6, 16.8, 15.8 | 3359, 3348, 3367 | |
+
+## Series 4: the frozen code, `51f7b4f2`, against `95d4efa8` and `d159a88`
+
+Each build has its own release profile and its own generator. 0.3.0 had `reads = "quorum"`, and the baseline its default, leases. No request failed unless stated.
+Withheld, over all of a build's workloads in a round: 160, 75 and 31 for 0.4.0, whose rounds include the multi-leg opening; 18, 5 and 3 for 0.3.0; 31, 1 and 3 for the baseline. So 0.4.0 had the busier host, or its multi-leg runs account for the difference.
+
+| Phase | Build | Write | Read | Cores | Bytes | Lag |
+|---|---|---|---|---|---|---|
+| Night, 13.5 s | 0.4.0 | 192/216/222, 190/212/213, 189/212/212 | 189/211, 188/210, 188/210 | 6.7, 6.0, 5.8 | 1564, 1565, 1565 | 2, 1, 1 |
+| | 0.3.0 | 190/212/214, 189/212/213, 189/212/213 | 188/210, 188/211, 188/210 | 6.0, 5.9, 5.7 | 2021, 2021, 2022 | 1 |
+| | Baseline | 186/352/354, 186/351/355, 186/351/355 | 6.7/209, 6.4/209, 6.7/209 | 9.4, 9.5, 9.1 | | 1 |
+| Day, 3.6 s, as the warm-up | 0.4.0 | 209/252/305, 206/244/341, 205/424/481 | 194/233, 193/231, 193/396 | 11.9, 11.8, 11.7 | 947, 940, 958 | 12, 9, 4 |
+| | 0.3.0 | 202/336/417, 203/259/362, 204/375/457 | 193/304, 192/234, 193/363 | 10.5, 10.2, 10.2 | 1338, 1337, 1353 | 2, 5, 3 |
+| | Baseline | 228/528/564, 224/515/555, 227/557/607 | 204/574, 199/553, 207/596 | 16.7, 17.2, 16.5 | | 3 |
+| Opening, 14.4 s | 0.4.0 | 217/262/284, 207/244/248, 202/240/243 | 198/239, 195/227, 194/226 | 13.5, 13.1, 13.6 | 681, 685, 684 | 8, 3, 2 |
+| | 0.3.0 | 205/242/246, 202/238/242, 202/239/246 | 194/225, 194/225, 193/224 | 12.2, 12.6, 12.6 | 1019, 1020, 1021 | 3 |
+| | Baseline | 232/496/762, 219/489/726, 220/477/762 | 219/508, 209/508, 210/496 | 18.0, 20.0, 19.8 | | 7, 5, 5 |
+
+By the medians, the opening takes 7% more cores than in 0.3.0, at a 2% higher write p99 and a third fewer bytes. The baseline's median second had a write p99 of 313, 294 and 294.
+
+| Write p50/p99 in 0.4.0's opening | Frankfurt | São Paulo | Singapore | Sydney | Virginia |
+|---|---|---|---|---|---|
+| Run 1 | 209/246 | 234/268 | 211/261 | 231/269 | 147/209 |
+| Run 2 | 201/218 | 226/243 | 203/248 | 223/247 | 138/195 |
+| Run 3 | 197/212 | 222/238 | 199/243 | 218/244 | 134/189 |
+
+| Workload | Bookings | Cores | Bytes | Lag | Other figures |
+|---|---|---|---|---|---|
+| Multi-leg opening | 283/797/1034, 268/556/959, 249/320/386 | 19.5, 19.4, 19.4 | 1253, 1250, 1256 | 169, 86, 21 | All writes: 238/617/851, 235/415/786, 223/293/346 |
+| `twelve-keys` at 6,000/s, one run | 249/282/291 | 14.8 | 17,079 | 4 | |
+| `bookings-alone` at 100,000/s, `--time-scale 0.12`, one run | 1176/inf/inf | 21.6 | | 13 | 298,883 of 718,186 failed |
+
+## Not measured
+
+The time ran out before the second and third runs of the last two rows, and before a repeat of series 1's failures and mass expiry on the frozen code.
+No run had the full 60 million keys, an incremental backup at the peak, 10,000 idle watches on 45 nodes, or one client's latency beside etcd without delays.
