@@ -177,16 +177,16 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 | `.ci/run` passes three times in a row, each within 15 minutes | [A pass in 813 s](ci-graph.md#runs-with-watches-and-local-reads), with warm dependencies; the next run found a bug | **Open** |
 | `.ci/extended` passes | At `ab5436ac`, 201 of 202 simulator mutants were caught; the last one's seed failed without it, on [a link that the check did not list](ci-graph.md#runs-with-watches-and-local-reads). Not run on later commits. | **Open** |
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
-| The opening's cores and write p99 are no worse than at `95d4efa8` | `466a58d4`: 14.2, 14.9, 14.3 cores at 242, 238, 239 ms. `95d4efa8`: 13.0, 12.9, 12.7 at 240, 240, 239. Alternating on a quiet machine, thin LTO, 45 nodes; every check passed. | **Missed**: 11% more cores |
+| The opening's cores and write p99 are no worse than at `95d4efa8` | [0.4.0](measurements-0.4.0.md): 13.5, 13.1, 13.6 cores at 262, 244, 240 ms. `95d4efa8`: 12.2, 12.6, 12.6 at 242, 238, 239. The baseline: 18.0, 20.0, 19.8 at 496, 489, 477. [The last attempt](prefetching-before-0.4.0.md) gained 2%. | **Missed**: 7% more cores, 2% more latency |
 | Redis pipelines on many keys are no slower than at `95d4efa8` | [40 to 110% slower under `ONCE`](redis-transactions.md); otherwise 0 to 44%, on a busy machine | **Missed** |
 | Transactions, holds, expiry and snapshots in every interface | Built. Independent tests of [bookings](review-of-bookings.md), [Redis](review-of-redis.md) and [snapshots](review-of-snapshots.md) found no partial or repeated booking. After a suspension, a key can still [expire early](confirmed-durations.md#measurements-in-the-log-and-in-copies) in a restored backup or at a memory bound. | Met, with that wrong answer |
-| Multi-leg opening: p99 of 270 ms | 331, 310, 302 at 20.6 cores, without a failure, at `466a58d4`. [The changes](transaction-speed.md). | **Missed** |
-| 100,000 bookings/s at 300 ms, beside PostgreSQL | 45 nodes: 44% fail; 276 to 286 ms at 40,000/s. [Five nodes](measurements-0.4.0.md) hold 10,000/s below 1 s on 3 to 4.4 cores; batched PostgreSQL holds 100,000/s on 1.3 to 1.8. | **Missed** |
-| Twelve keys: 300 ms | They collapse at 11,250/s; 279 ms at 6,000/s | **Missed** |
-| Sold-out legs with cancellations: 300 ms | 276 | Met |
+| Multi-leg opening: p99 of 270 ms | [797, 556, 320 on one machine](measurements-0.4.0.md), which it saturates with 19.4 cores; no failure. [The changes](transaction-speed.md). | **Missed** |
+| 100,000 bookings/s at 300 ms, beside PostgreSQL | [45 nodes](measurements-0.4.0.md): 42% fail; 635, 286, 310 ms at 40,000/s on 20 cores. Five nodes hold 10,000/s below 1 s on 3 to 4.4 cores; batched PostgreSQL holds 100,000/s on 1.3 to 1.8. | **Missed** |
+| Twelve keys: 300 ms | They collapse at 11,250/s; 282 ms at 6,000/s, in one run | **Missed** |
+| Sold-out legs with cancellations: 300 ms | 270, 294, 265 | Met |
 | 100,000 holds expire: back within 3 s, same p99 | [The median delay is 3.4 s in one run, and over 5 s in two](measurements-0.4.0.md). The p99 rises from about 270 to 800 to 1,258 ms. No booking fails. | **Missed** |
-| A killed node: no failed booking, worst second 1,000 ms | [0.7, 2.8 and 3.3% of the writes fail](measurements-0.4.0.md) on a saturated machine | **Missed** |
-| Single-key opening within 3% | p99 2% higher, cores 5% higher | **Missed** |
+| A killed node: no failed booking, worst second 1,000 ms | [0.7, 2.8 and 3.3% of the writes fail](measurements-0.4.0.md) on a saturated machine. At half the rate none fails, and the worst second is 743 to 822 ms. | **Missed** |
+| Single-key opening within 3% | Against 0.3.0: p99 2% higher, cores 7% higher | **Missed** |
 | 100,000 fresh seeds; the design's mutants | [18,000 at earlier commits](transaction-simulation.md). [Of 18,000 more, three fail](ci-graph.md#fresh-seeds). The rule of amendment 1 has no mutant. | **Open** |
 | Resident memory under overwrites: 1.5 times the data | [1.42](capacity.md) on a node with 5 million records; [1.16](page-size.md) in the store with growing values | Met at that size |
 | A full, slow or stalled node needs no operator (B2, B3) | [Built](capacity.md) and [reviewed](review-of-capacity.md). The growth from 45 to 50 ran only in the state machine. | **Partly met** |
@@ -196,13 +196,13 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 | A clean reboot needs no operator (B6) | [With `durable_marker`](clean-stops.md); otherwise the status prints the command. No real reboot ran. | Met |
 | Goodput of 90% at three times the capacity (B7) | [Writes alone](request-queue.md): 95 to 97%. In the mix, writes keep 98% and reads are shed first, so results per second are 44%. [Bookings](transaction-overload.md): 108% in one run. [A greedy client](client-shares.md) starves no other address. [A returning majority](return-without-spare-cpu.md) still fails requests for 9 to 10 s. | **Partly met** |
 | SIGTERM fails no call (B8); `/healthz` during a recovery (B9) | Fixed, each with a test | Met |
-| Opening: 8 cores and 230 ms; night: 3.5 cores | The opening as above. [Night: 5.5 to 5.9](cost-of-a-cycle.md). | **Missed** |
-| Bytes between regions per write: 600 in the opening, 1,200 at night | [678; 1,557](bytes-between-regions.md). With `sparse_repair`, 580; 1,177. | **Missed** by default |
+| Opening: 8 cores and 230 ms; night: 3.5 cores | The opening as above. [Night: 6.7, 6.0, 5.8](measurements-0.4.0.md). | **Missed** |
+| Bytes between regions per write: 600 in the opening, 1,200 at night | [684; 1,565](measurements-0.4.0.md). With [`sparse_repair`](bytes-between-regions.md), 580; 1,177. | **Missed** by default |
 | Get in half of etcd's time; put in at most etcd's | [0.87 against 1.35 ms; 2.43 against 2.30](cost-of-a-cycle.md) | **Missed** |
 | Four times the peak; shorter stalls after a failure | [Half of the writes fail at four times the peak](measurements-0.4.0.md); none at twice. Worst second: kill 652 to 987 ms (target 550), pause 1,272 to 1,929 (650), region 2,156 to 2,740 (1,000). Not worked on. | **Missed** |
-| Local reads: p50 of 2 ms, p99 of 10, cores within 20% | [3.5 ms, 8.9 to 11.3 ms, 2.2 times the CPU time](local-reads.md), on 10 nodes of a busy machine. [An independent test](review-of-local-reads.md) with one shared clock found no stale read. | **Missed** |
-| Watches: 150,000 writes/s for 10% more cores, 150 ms, 10,000 idle ones | [Five nodes](watches.md): 3% more; 26 to 83 ms; at most 255 MiB. [45 nodes](measurements-0.4.0.md): no more cores, 33 and 105 ms; in a third run 43% of the writes failed, for an unknown reason. [An independent test](review-of-watches-and-backups.md) found no missed state. | Met in two of three runs |
-| An increment's size and time follow the changes; a backup adds at most 10% to the p99 | [The size does, the time partly](incremental-backups.md). [A full backup on 45 nodes](measurements-0.4.0.md) adds 10, 1 and 4% to the p99. | **Partly met** |
+| Local reads: p50 of 2 ms, p99 of 10, cores within 20% | [45 nodes at half the peak](measurements-0.4.0.md): p50 4.2 to 4.5 ms, p99 20 to 41, hot keys 31 to 44, write p99 up to 4% higher, twice the cores, at most 96 ms more stall. The whole peak saturates the machine: p50 17 to 45. [Two](review-of-local-reads.md) [independent tests](promise-check-0.4.0.md) found no stale read. `delay-swings` [causes no switch](three-failures-at-scale.md). | **Missed** |
+| Watches: 150,000 writes/s for 10% more cores, 150 ms, 10,000 idle ones | [45 nodes](measurements-0.4.0.md): kept up in five of six runs, with at most 4% more cores and an event p99 of 26, 33, 39, 105 and 404 ms. In the sixth, 43% of the writes failed, for an unknown reason. [10,000 idle watches](watches.md) take at most 255 MiB. [An independent test](review-of-watches-and-backups.md) found no missed state. | Met in four of six runs |
+| An increment's size and time follow the changes; a backup adds at most 10% to the p99 | [The size does, the time partly](incremental-backups.md). [A full backup on 45 nodes](measurements-0.4.0.md) adds 0 to 9.8% to the p99 in six runs. | **Partly met** |
 | 18 cases of Redis libraries, and a lock through a kill | [In `.ci/suites/redis`](redis-scripts.md). [The promise check](promise-check-0.4.0.md) found two lost or misreported script writes, which are fixed. | Met |
 | Python: 50,000 requests/s | [Batches 52,000 to 106,000; asyncio 52,000 to 78,000, and 34,000 to 54,000 across five regions](python-batches.md) | Met, except asyncio across regions |
 | Part C, containers, named tokens | [Manifests and a Node.js client are tested](containers.md); the image was never built. [Tokens](token-prefixes.md) and the dashboard's four faults are done. The script of `ipv4:A,B` still fails, because `h2` rejects that authority. | **Partly met** |

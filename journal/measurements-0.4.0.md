@@ -250,3 +250,14 @@ By the medians, the opening takes 7% more cores than in 0.3.0, at a 2% higher wr
 
 The time ran out before the second and third runs of the last two rows, and before a repeat of series 1's failures and mass expiry on the frozen code.
 No run had the full 60 million keys, an incremental backup at the peak, 10,000 idle watches on 45 nodes, or one client's latency beside etcd without delays.
+
+## Series 5: the multi-leg opening before and after the last changes
+
+Series 4's bookings were slower than an earlier build's 302 to 331 ms, so the two builds ran alternately, with thin LTO and the same command. The host withheld 1 to 8 CPU seconds per run. No write failed, and every check passed.
+
+| Build | p99 of all writes | Cores |
+|---|---|---|
+| `63122821` | 411, 367, 361 | 21.0, 21.1, 20.8 |
+| `e64be474` | 403, 333, 332 | 21.2, 21.0, 20.6 |
+
+The last changes cost nothing. The figure depends on the machine, which this workload saturates.
