@@ -157,6 +157,7 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [Finding etcd's best rate, and timing the interfaces again](etcd-comparison.md)
 - [Tuning at peak load](peak-load-tuning.md)
 - [Runs on separate machines](separate-machines.md)
+- [Bookings on separate machines](bookings-on-separate-machines.md)
 - [Five replicas of 67 million records](large-nodes.md)
 - [Earlier measurements of the cost of the fixes in 0.3.0](cost-of-fixes.md)
 - [The measurements of release 0.4.0](measurements-0.4.0.md)
@@ -180,7 +181,7 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 | The opening's cores and write p99 are no worse than at `95d4efa8` | [0.4.0](measurements-0.4.0.md): 13.5, 13.1, 13.6 cores at 262, 244, 240 ms. `95d4efa8`: 12.2, 12.6, 12.6 at 242, 238, 239. The baseline: 18.0, 20.0, 19.8 at 496, 489, 477. [The last attempt](prefetching-before-0.4.0.md) gained 2%. | **Missed**: 7% more cores, 2% more latency |
 | Redis pipelines on many keys are no slower than at `95d4efa8` | [40 to 110% slower under `ONCE`](redis-transactions.md); otherwise 0 to 44%, on a busy machine | **Missed** |
 | Transactions, holds, expiry and snapshots in every interface | Built. Independent tests of [bookings](review-of-bookings.md), [Redis](review-of-redis.md) and [snapshots](review-of-snapshots.md) found no partial or repeated booking. After a suspension, a key can still [expire early](confirmed-durations.md#measurements-in-the-log-and-in-copies) in a restored backup or at a memory bound. | Met, with that wrong answer |
-| Multi-leg opening: p99 of 270 ms | [797, 556, 320 on one machine](measurements-0.4.0.md), which it saturates with 19.4 cores; no failure. [The changes](transaction-speed.md). | **Missed** |
+| Multi-leg opening: p99 of 270 ms | [797, 556, 320 on one machine](measurements-0.4.0.md), which it saturates with 19.4 cores; no failure. [On 50 machines](bookings-on-separate-machines.md) whose hosts withheld CPU time: 705 to 1,312 in the median region, and 0.07 to 0.31% fail. [The changes](transaction-speed.md). | **Missed** |
 | 100,000 bookings/s at 300 ms, beside PostgreSQL | [45 nodes](measurements-0.4.0.md): 42% fail; 635, 286, 310 ms at 40,000/s on 20 cores. Five nodes hold 10,000/s below 1 s on 3 to 4.4 cores; batched PostgreSQL holds 100,000/s on 1.3 to 1.8. | **Missed** |
 | Twelve keys: 300 ms | They collapse at 11,250/s; 282 ms at 6,000/s, in one run | **Missed** |
 | Sold-out legs with cancellations: 300 ms | 270, 294, 265 | Met |
