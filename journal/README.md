@@ -188,7 +188,7 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 | 100,000 holds expire: back within 3 s, same p99 | [The median delay is 3.4 s in one run, and over 5 s in two](measurements-0.4.0.md). The p99 rises from about 270 to 800 to 1,258 ms. No booking fails. | **Missed** |
 | A killed node: no failed booking, worst second 1,000 ms | [0.7, 2.8 and 3.3% of the writes fail](measurements-0.4.0.md) on a saturated machine. At half the rate none fails, and the worst second is 743 to 822 ms. | **Missed** |
 | Single-key opening within 3% | Against 0.3.0: p99 2% higher, cores 7% higher | **Missed** |
-| 100,000 fresh seeds; the design's mutants | [18,000 at earlier commits](transaction-simulation.md). [Of 18,000 more, three fail](ci-graph.md#fresh-seeds). The rule of amendment 1 has no mutant. | **Open** |
+| 100,000 fresh seeds with transactions and 200,000 in all pass; the design's mutants | [200,000 on the final code](fresh-seeds.md), about half with transactions: no safety failure, and two liveness failures. Two earlier seeds still fail too. All 242 simulator mutants are caught. | **Missed** by four seeds |
 | Resident memory under overwrites: 1.5 times the data | [1.42](capacity.md) on a node with 5 million records; [1.16](page-size.md) in the store with growing values | Met at that size |
 | A full, slow or stalled node needs no operator (B2, B3) | [Built](capacity.md) and [reviewed](review-of-capacity.md). The growth from 45 to 50 ran only in the state machine. | **Partly met** |
 | 5 disk bytes per client byte; restart in 20 s (B4) | [4.3 to 5.1](incremental-checkpoints.md); [15 to 26 s](large-nodes.md) to read 67 million records, and 117 s more to catch up under load | Borderline; **missed** |
@@ -207,7 +207,9 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 | 18 cases of Redis libraries, and a lock through a kill | [In `.ci/suites/redis`](redis-scripts.md). [The promise check](promise-check-0.4.0.md) found two lost or misreported script writes, which are fixed. | Met |
 | Python: 50,000 requests/s | [Batches 52,000 to 106,000; asyncio 52,000 to 78,000, and 34,000 to 54,000 across five regions](python-batches.md) | Met, except asyncio across regions |
 | Part C, containers, named tokens | [Manifests and a Node.js client are tested](containers.md); the image was never built. [Tokens](token-prefixes.md) and the dashboard's four faults are done. The script of `ipv4:A,B` still fails, because `h2` rejects that authority. | **Partly met** |
-| The promise check, the final measurements and the manual | Not started | **Open** |
+| The independent promise check, repeated after the last fix | [57 rounds](promise-check-0.4.0.md) found two script bugs, which are fixed. In the repeat on the final code nothing was lost or repeated; a watch skipped versions, twice without an explanation, and one control did not fail. | Run, with those finds |
+| The brief's three failures, also with transactions; 300 nodes | [Every check passed](three-failures-at-scale.md), in shortened runs. The large switch fails 8% of the writes with transactions, and carries only 23,450 parts. [300 nodes](redis-clients-on-300-nodes.md) recover from a restart and an overload. | **Partly met** |
+| A README of 700 words; a manual of 20,000 for users and 15,000 of internals | By `wc -w`, with tables and code: 790; 38,000, of which 9,000 are generated; 14,700. [A newcomer's review](review-of-the-manual.md). | **Missed** for the users' part |
 
 ### Targets of 0.2.0
 

@@ -43,6 +43,17 @@ The second has the three fixes below; the workspace was rebased while it was bei
 The last two also fail before the fixes. Both look like expectations of the simulator that the product does not promise, and neither shows a wrong answer.
 The votes of the second were not inspected. Both checks are unchanged.
 
+## 200,000 seeds on the final code
+
+Seeds 50,000,000 to 50,200,000 ran at `e64be474`, in 30 minutes beside the mutants. The counts favor the cheap families: 60,000 of `transaction-recovery`, 45,000 of `slow-opening`, 40,000 of `local-reads`,
+37,000 of `transaction-order`, and 1,000 of each of the other 18. So 101,000 are of families with transactions, but only 1,000 of `transaction-faults` and of `holds`.
+No safety check failed. **Two seeds of `transaction-recovery` fail a liveness check**, and neither is fixed:
+
+| Seed | Finding |
+|---|---|
+| 50174076 | A final retry of a transaction on five keys has no result after the limit, although every replica votes. It has `max_range_backlog` 8, as 41004295 does. Not examined further. |
+| 50195310 | A replica of a range in its 57th epoch has no new digest. All three members vote. Not examined. |
+
 ## CPU time
 
 With fat LTO, a seed takes 0.10 s in `slow-opening`, 0.11 s in `local-reads`, 0.17 s in `transaction-recovery` and `transaction-order`,
