@@ -88,3 +88,18 @@ Not reviewed again:
 - The link check exempts a target only if it was planned **and** the sender still awaits it, which is stricter than both earlier forms.
 - `idle_readers_exclude_clients.py` is restored, since its limit of 4 still shows the bug. `idle_readers_do_not_exclude_a_writer_of_the_same_host` covers the role, and failed with the role ignored.
 - `scripts/build-with-profile` says why it is not the default.
+
+## The design's scenarios
+
+A second reader confirmed that the link check and the restored script are as strict as both earlier forms, and read the tests of the design's scenarios on watches (8), backups (6) and local reads (4). Each has a test. These are partial:
+
+| Scenario | Gap |
+|---|---|
+| Progress with queued events | A resume loses nothing, but no test compares positions. |
+| A lagging replica and a deleted transaction record | Draining is paused on all nodes; none lags alone. |
+| Hundreds of slow watchers | They get each last state, which is the documented promise, and not all events or an error. |
+| A restore with little memory | No memory limit is set. The intermediate merge had no test, and now has `deletion_stays_absent_when_a_large_base_is_merged_first`. Its first form passed with the merge broken, because the import had split the range. |
+| An expiry is dropped under overload | The test does not show that an expiry, and not a booking, was shed. |
+
+`acknowledged_transaction_is_visible_in_a_range_whose_votes_are_late` delayed the links to the first reader in all three cases, by a shadowed variable. With each reader's own links delayed, the value is right, but one such read was not local, for a reason that was not examined.
+The test keeps its three cases and their assertions, and adds the two others, which check the value. Nobody else has read these two test changes.

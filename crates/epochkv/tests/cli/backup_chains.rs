@@ -99,6 +99,25 @@ async fn chain_has_only_changes_and_restores_deletions_requests_and_lifetimes_ac
     assert_eq!(target.run_line("get cap/004500", 0).get_text(), "500");
 }
 
+/// The base of one range has more items than a restore keeps unmerged.
+#[tokio::test]
+async fn deletion_stays_absent_when_a_large_base_is_merged_first() {
+    let source = start_source(1, &[]).await;
+    // One large import would split the range.
+    for index in 0..14 {
+        let csv = create_counter_csv(5_000).replace("cap/", &format!("cap/{index}/"));
+        source.write_file("capacity.csv", csv);
+        source.run_line("import capacity.csv", 0);
+    }
+    take_settled_backup(&source, "full").await;
+    source.run_line("del cap/7/002500", 0);
+    source.run_line("backup first --base full", 0);
+    assert_eq!(source.run_json("range list", 0).as_array().unwrap().len(), 1);
+    let expected = read_export(&source, "");
+    assert_eq!(expected.lines().count(), 70_000);
+    check_restore(&source, "first", &expected).await.run_line("get cap/7/002500", 1);
+}
+
 #[tokio::test]
 async fn import_that_spans_a_backup_and_its_increment_is_restored_completely() {
     let source = start_source(3, &[]).await;

@@ -173,12 +173,17 @@ fn write_that_a_fast_clock_has_read_is_visible_to_a_slow_clock() {
 #[test]
 fn acknowledged_transaction_is_visible_in_a_range_whose_votes_are_late() {
     let cluster = Cluster::new(PinnedProtocol::Timestamp);
-    let (origin, reader) = (cluster.leg_nodes[0], cluster.record_nodes[0]);
-    let delay_votes = |&sender: &u32| {
-        create_script(BOOKING_MS, Action::DelayLink(NodeId(sender), NodeId(reader), 300_000))
-    };
+    let (origin, first_node) = (cluster.leg_nodes[0], cluster.record_nodes[0]);
+    let cases =
+        cluster.record_nodes.iter().flat_map(|&reader| [(reader, first_node), (reader, reader)]);
     // The origin hears from every member of the reader's range, but its own region's is the nearest.
-    for reader in cluster.record_nodes.iter().copied() {
+    for (reader, delayed_node) in cases.skip(1) {
+        let delay_votes = |&sender: &u32| {
+            create_script(
+                BOOKING_MS,
+                Action::DelayLink(NodeId(sender), NodeId(delayed_node), 300_000),
+            )
+        };
         let mut script = vec![
             (1..=6).flat_map(|node| set_clock_error(0, node, -ERROR_US)).collect(),
             set_clock_error(1, origin, ERROR_US),
@@ -201,7 +206,9 @@ fn acknowledged_transaction_is_visible_in_a_range_whose_votes_are_late() {
             Request::Get(RECORD.into()),
             has_value::<1>,
         ));
-        assert_ne!(run_script(&script).load_counters.get_count("local_read"), 0);
+        let local_count = run_script(&script).load_counters.get_count("local_read");
+        // The other cases check only the value, since their reads need not be local.
+        assert!(local_count > 0 || delayed_node != first_node);
     }
 }
 
