@@ -175,8 +175,8 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 | Three Redis libraries apply 600 writes of one key once, within three round trips | `tests/redis/test_pipelines.py`. CI has go-redis 5; 9.7.3 ran [in the review](review-of-redis.md). | Met |
 | The new quorum rule is model-checked in three protocols | [With mutants of the old rule](quorums-after-reboots.md) | Met |
 | Data and backups of four formats open, and 0.3.0 upgrades under load | `.ci/suites/upgrade` | Met |
-| `.ci/run` passes three times in a row, each within 15 minutes | [A pass in 813 s](ci-graph.md#runs-with-watches-and-local-reads), with warm dependencies; the next run found a bug | **Open** |
-| `.ci/extended` passes | At `ab5436ac`, 201 of 202 simulator mutants were caught; the last one's seed failed without it, on [a link that the check did not list](ci-graph.md#runs-with-watches-and-local-reads). Not run on later commits. | **Open** |
+| `.ci/run` passes three times in a row, each within 15 minutes | [863 s from a fresh clone, and then 686 s](ci-graph.md#runs-before-the-release). The third run is that of the commit which records these two. | Two recorded |
+| `.ci/extended` passes | At `63122821`, and at `e64be474`, which has the final product code: 242 simulator mutants, 90 of the store, and the installation | Met |
 | Separate crates, one execution interface, format 4 recorded, version 5 | All exist | Met |
 | The opening's cores and write p99 are no worse than at `95d4efa8` | [0.4.0](measurements-0.4.0.md): 13.5, 13.1, 13.6 cores at 262, 244, 240 ms. `95d4efa8`: 12.2, 12.6, 12.6 at 242, 238, 239. The baseline: 18.0, 20.0, 19.8 at 496, 489, 477. [The last attempt](prefetching-before-0.4.0.md) gained 2%. | **Missed**: 7% more cores, 2% more latency |
 | Redis pipelines on many keys are no slower than at `95d4efa8` | [40 to 110% slower under `ONCE`](redis-transactions.md); otherwise 0 to 44%, on a busy machine | **Missed** |

@@ -78,3 +78,16 @@ Three of `transaction-recovery` failed. Both causes were fixed later ([first](bu
 
 - 9001836 and 9002162: a result has no status for a delete. The second run has a full disk; I suspect the delete that a full node executes without a request record, and did not confirm it.
 - 9003159: node 4 does not vote in the recorded epoch of a range at the end. Not examined.
+
+## Runs before the release
+
+| Commit | Run | Result |
+|---|---|---|
+| `63122821` | `.ci/extended`, beside eight other jobs | Passed in 3,180 s |
+| `cb2ce50d` | `.ci/run` from a fresh clone, at a load average of up to 390 | **Six stages failed**, in 1,702 s |
+| `55e83480` | `.ci/run` from a fresh clone, with little other load | Passed in 863 s |
+| `e64be474` | `.ci/extended`, beside 200,000 seeds | Passed in 2,197 s |
+| `3507fd07` | `.ci/run` in the same clone | Passed in 686 s |
+
+Of the six, `known-issues` failed because that clone's `target` was a link into `/dev/shm`, which the suite replaces. The others were timeouts: 10 and 16 requests in the two tests of many ranges,
+a stalled node in `operations`, the demo's opening, a Python endpoint search, and a connection during a handover. I attribute them to the load, since they passed unchanged in both later runs; I did not trace each.
