@@ -20,10 +20,12 @@ impl ClusterVersion {
     pub const V4: Self = Self(4);
     /// The formats of release 0.4.0. `docs/internals/storage.md` lists their numbers.
     pub const V5: Self = Self(5);
+    /// The formats of release 0.5.0. `docs/internals/storage.md` lists their numbers.
+    pub const V6: Self = Self(6);
     /// The lowest version at which this release runs. A node raises older data to it when it starts.
     pub const OLDEST_RUNNING: Self = Self::V4;
     /// The highest version that this release supports.
-    pub const LATEST: Self = Self::V5;
+    pub const LATEST: Self = Self::V6;
 }
 
 /// Version 1 is the default, because its encodings have no field for the version.
