@@ -40,6 +40,13 @@ FORBIDDEN_SCRIPTS = [
     ("redis.pcall('SCAN', 0)", "inside a script"),
     ("leaked = 1", "readonly table"),
     ("string.find = nil", "readonly table"),
+    ("pcall(rawset, _G, 'leaked', 1)", "readonly table"),
+    ("pcall(rawset, string, 'find', 1)", "readonly table"),
+    ("pcall(table.insert, math, 1)", "readonly table"),
+    ("getmetatable('').__index = {}", "readonly table"),
+    ("getmetatable('').__index.find = 1", "readonly table"),
+    ("getmetatable(_G)", "readonly table"),
+    ("select(2, pairs(string)).find = 1", "readonly table"),
     *(
         (f"pcall(function() return {name} end)", "nonexistent global variable")
         for name in ["os", "io", "debug", "require", "dofile", "loadstring", "getfenv", "print"]
@@ -79,13 +86,31 @@ def test_oversized_or_binary_script_is_refused(port: int, prefix: str) -> None:
 
 
 def test_script_leaves_nothing_for_the_next_one(port: int) -> None:
+    """`FORBIDDEN_SCRIPTS` has the attempts that end a script."""
     client = connect_node(port)
     source = """
-    local is_clean = rawget(_G, 'leaked') == nil and not getmetatable('') and not getmetatable(_G)
-    rawset(_G, 'leaked', 1)
-    return is_clean and not pcall(rawset, string, 'find', 1) and not pcall(table.insert, math, 1)
+    local is_clean = rawget(_G, 'leaked') == nil and not KEYS.leaked and not ARGV.leaked
+    KEYS.leaked, ARGV.leaked = 1, 1
+    for _, shared in ipairs({_G, string, table, math, redis, getmetatable('')}) do
+      is_clean = is_clean and not pcall(setmetatable, shared, {})
+    end
+    return is_clean
     """
     assert [client.eval(source, 0) for _ in range(10)] == [1] * 10
+
+
+def test_written_size_counts_only_its_own_script(port: int, prefix: str) -> None:
+    """The scripts share rounds, and write twice the limit together."""
+    client, keys = connect_node(port), [f"{prefix}{index}" for index in range(64)]
+    source = "for i = ARGV[1], ARGV[2] do redis.call('SET', KEYS[i], ('a'):rep(1e5)) end return 1"
+    pipeline = client.pipeline(transaction=False)
+    for index in range(1, 65):
+        pipeline.eval(source, 64, *keys, index, index)
+    assert pipeline.execute() == [1] * 64
+    client.delete(*keys)
+    with pytest.raises(redis.ResponseError, match=r"max_written_size.*no effect"):
+        client.eval(source, 64, *keys, 1, 31)
+    assert client.exists(*keys) == 0
 
 
 def test_looping_scripts_do_not_delay_others_on_their_key(port: int, prefix: str) -> None:

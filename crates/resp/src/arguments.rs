@@ -22,6 +22,9 @@ pub enum CommandError {
     Unsupported(String, &'static str),
     #[error("ERR {0}")]
     Invalid(String),
+    /// Like `Invalid`, for arguments that Redis accepts, at least for some state of the key.
+    #[error("ERR {0}")]
+    Incompatible(String),
     #[error("NOAUTH Authentication required.")]
     Unauthenticated,
     #[error("WRONGPASS invalid username-password pair or user is disabled.")]
@@ -53,6 +56,16 @@ pub enum CommandError {
 }
 
 impl CommandError {
+    /// Returns whether Redis may execute the command. The rest of its transaction or script must not execute without it.
+    pub fn is_incompatibility(&self) -> bool {
+        matches!(self, Self::Unsupported(..) | Self::Incompatible(_))
+    }
+
+    /// Returns this error as [`Self::Incompatible`], with the same text.
+    pub fn into_incompatibility(self) -> Self {
+        Self::Incompatible(self.to_string().trim_start_matches("ERR ").into())
+    }
+
     /// Returns the error of an `EXEC` or `COMMIT` that is not executed because of this one.
     pub fn into_exec_error(self) -> Self {
         match self {

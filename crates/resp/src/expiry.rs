@@ -42,8 +42,11 @@ impl TimeFormat {
     ) -> Result<Expiry, CommandError> {
         let time = parse_integer_argument(text, "value")?;
         let time_ms = time.checked_mul(self.get_unit_ms()).map(|time_ms| time_ms.max(0) as u64);
-        match time_ms.filter(|&time_ms| time >= min_time && time_ms <= MAX_EXPIRY_MS) {
+        match time_ms.filter(|_| time >= min_time) {
             None => Err(CommandError::Invalid(format!("invalid expire time in '{name}' command"))),
+            Some(time_ms) if time_ms > MAX_EXPIRY_MS => Err(CommandError::Incompatible(format!(
+                "invalid expire time in '{name}' command: time_ms {time_ms} exceeds max_expiry_ms {MAX_EXPIRY_MS}"
+            ))),
             Some(time_ms @ 1..) if self.is_relative() => Ok(Expiry::from_ttl_ms(time_ms)),
             Some(time_ms) => Ok(Expiry::from_unix_ms(time_ms)),
         }

@@ -1,8 +1,10 @@
 //! The commands that clients send to set up a connection. None of them needs the node.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use bytes::Bytes;
 use epochkv_frontend::FrontendContext;
-use epochkv_platform::{Authenticator, Grant};
+use epochkv_platform::{Authenticator, Grant, Role};
 
 use super::arguments::{CommandError, Keyword, parse_integer_argument, quote_argument};
 use super::catalog::{COMMANDS, Specification};
@@ -10,7 +12,7 @@ use super::pattern::Pattern;
 use super::reply::{Reply, Version};
 
 /// The version whose semantics the commands follow. Clients enable features by it.
-const REDIS_VERSION: &str = "8.8.0";
+pub const REDIS_VERSION: &str = "8.8.0";
 const DEFAULT_USER: &[u8] = b"default";
 const NO_PASSWORD_MESSAGE: &str = "AUTH <password> called without any password configured for the \
     default user. Are you sure your configuration is correct?";
@@ -85,6 +87,12 @@ impl ClientState {
             .find_grant(self.token.as_deref())
             .ok()
             .filter(|_| !self.expects_other_cluster);
+    }
+
+    /// Returns a hash of the token, if that has the role `read`.
+    pub fn find_reader_id(&self) -> Option<u64> {
+        let is_reader = self.grant.as_ref()?.get_role() == Role::Read;
+        is_reader.then(|| BuildHasherDefault::<DefaultHasher>::new().hash_one(&self.token))
     }
 
     /// Executes `command`. The caller has checked its arity and the client's role.

@@ -24,6 +24,8 @@ pub enum Reply {
     CustomStatus(String),
     /// The error code, a space and the message, on one line.
     Error(String),
+    /// An error that is a script's result, on one line. It is no [failure](Self::is_failure), whatever its code.
+    CustomError(String),
     Integer(i64),
     Bulk(Bytes),
     /// Text for people: a verbatim string in RESP3, and a bulk string in RESP2.
@@ -58,7 +60,10 @@ impl Reply {
 
     /// Returns the text of an error.
     pub fn find_error_message(&self) -> Option<&str> {
-        if let Self::Error(message) = self { Some(message) } else { None }
+        match self {
+            Self::Error(message) | Self::CustomError(message) => Some(message),
+            _ => None,
+        }
     }
 
     /// Returns whether the command has no result.
@@ -84,7 +89,10 @@ impl Reply {
         size_of::<Self>()
             + match self {
                 Self::Null | Self::NullArray | Self::Status(_) | Self::Integer(_) => 0,
-                Self::Error(text) | Self::Verbatim(text) | Self::CustomStatus(text) => text.len(),
+                Self::Error(text)
+                | Self::CustomError(text)
+                | Self::Verbatim(text)
+                | Self::CustomStatus(text) => text.len(),
                 Self::Bulk(value) => value.len(),
                 Self::Array(items) => items.iter().map(Self::get_size).sum(),
                 Self::Map(entries) => entries.iter().map(|(_, value)| value.get_size()).sum(),
@@ -105,7 +113,9 @@ impl Reply {
             Self::CustomStatus(text) => {
                 encode_scalar(&BorrowedFrame::SimpleString(text.as_bytes()), output)
             }
-            Self::Error(message) => encode_scalar(&BorrowedFrame::Error(message), output),
+            Self::Error(message) | Self::CustomError(message) => {
+                encode_scalar(&BorrowedFrame::Error(message), output)
+            }
             Self::Integer(value) => encode_scalar(&BorrowedFrame::Integer(*value), output),
             Self::Bulk(value) => encode_scalar(&BorrowedFrame::BulkString(value), output),
             Self::Verbatim(text) if version == Version::Resp3 => {

@@ -167,7 +167,8 @@ impl<'a> Session<'a> {
                     self.require_role(Role::Write, specification.name)?;
                     self.check_grant(specification.name, Grant::require_all_keys)?;
                 }
-                match command.parse(arguments, request_id, self.listener_state)? {
+                let reader_id = self.client.find_reader_id();
+                match command.parse(arguments, request_id, reader_id, self.listener_state)? {
                     Action::Submit(task) => self.submit_task(task, specification.name),
                     action => Ok(action),
                 }
@@ -239,10 +240,14 @@ impl<'a> Session<'a> {
                 },
             ),
         };
-        result.or_else(|error| match error {
-            // Redis would execute the command, so the others must not execute without it.
-            CommandError::Unsupported(..) => Err(error),
-            _ => Ok(TransactionCommand::from_reply(Reply::from_error(error))),
+        // Redis executes a subcommand that is refused here, or else discards the transaction too.
+        let has_subcommands = matches!(
+            specification.handler,
+            Handler::Session(SessionCommand::Config | SessionCommand::Command)
+        );
+        result.or_else(|error| match error.is_incompatibility() || has_subcommands {
+            true => Err(error),
+            false => Ok(TransactionCommand::from_reply(Reply::from_error(error))),
         })
     }
 

@@ -124,6 +124,10 @@ fn parse_set(value: &Bytes, options: &[Bytes]) -> ParsedWrite {
             ("get", _) => returns_previous = true,
             ("nx", Condition::Always | Condition::Absent) => condition = Condition::Absent,
             ("xx", Condition::Always | Condition::Present) => condition = Condition::Present,
+            // Redis ignores the `IFEQ`.
+            ("nx" | "xx", Condition::ValueEquals(_)) => {
+                return Err(CommandError::Syntax.into_incompatibility());
+            }
             ("ifeq", Condition::Always | Condition::ValueEquals(_)) => {
                 let expected = options.next().ok_or(CommandError::Syntax)?;
                 condition = Condition::ValueEquals(expected.clone());
@@ -152,8 +156,9 @@ fn parse_get_with_expiry(options: &[Bytes]) -> ParsedWrite {
         ExpiryOption::Flag => {
             create_expiry_change(Expiry::Never, ExpiryCondition::HasDeadline, true)
         }
+        // Redis checks the time only if the key exists.
         ExpiryOption::Time(format, text) => create_expiry_change(
-            format.parse_expiry(text, "getex", 1)?,
+            format.parse_expiry(text, "getex", 1).map_err(CommandError::into_incompatibility)?,
             ExpiryCondition::Always,
             true,
         ),
@@ -169,7 +174,8 @@ fn parse_delete_condition(arguments: &[Bytes]) -> Result<Condition, CommandError
     match option.as_str() {
         "ifeq" => Ok(Condition::ValueEquals(expected.clone())),
         "ifne" | "ifdeq" | "ifdne" => Err(option.to_unsupported_error(ONLY_IFEQ)),
-        _ => Err(CommandError::Invalid("Invalid condition. Use IFEQ".into())),
+        // Redis checks the condition only if the key exists.
+        _ => Err(CommandError::Incompatible("Invalid condition. Use IFEQ".into())),
     }
 }
 

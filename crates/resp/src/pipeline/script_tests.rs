@@ -17,8 +17,9 @@ use crate::ListenerState;
 use crate::key_queue::RequestOptions;
 use crate::pipeline::Pipeline;
 use crate::reply::Version;
-use crate::scripts::{Job, Outcome, derive_next_id};
+use crate::scripts::{Job, Outcome, ScriptCommand, derive_next_id};
 use crate::session::{Action, Session};
+use crate::task::Task;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const READ: &str = "EVAL return(redis.call('GET',KEYS[1])) 1 a";
@@ -144,6 +145,25 @@ async fn scripts_of_two_connections_share_a_commit_and_run_again_after_a_conflic
     // That abort has returned the state.
     assert_eq!(wait_for_request(&state).await.answer_commit("30", 3), Some("32".into()));
     assert_eq!([first.wait_for_replies().await, second.wait_for_replies().await], [":31 ", ":32 "]);
+}
+
+#[tokio::test]
+async fn writer_does_not_wait_for_the_round_of_a_read_token() {
+    let state = create_state();
+    let arguments = ["return(1)", "1", "a"].map(Bytes::from);
+    let Ok(Action::Submit(Task::Script(call))) =
+        ScriptCommand::EvalReadOnly.parse(&arguments, None, Some(7), &state)
+    else {
+        panic!("{arguments:?} is no script");
+    };
+    let memory = state.context.node.get_memory_budget().create_account();
+    let _outcome = state.script_scheduler.submit_job(Arc::new(Job::new(vec![call])), memory);
+    let _unanswered_read = wait_for_request(&state).await;
+    let mut writer = TestClient::new(&state);
+    writer.send_commands(&[INCREMENT]);
+    wait_for_request(&state).await.answer_read("10", 1);
+    assert_eq!(wait_for_request(&state).await.answer_commit("10", 1), Some("11".into()));
+    assert_eq!(writer.wait_for_replies().await, ":11 ");
 }
 
 #[tokio::test]

@@ -53,6 +53,8 @@ pub struct ScriptCall {
     pub access: Access,
     /// The ID that the client has chosen, if the script has keys.
     pub request_id: Option<Bytes>,
+    /// Identifies a token with the role `read`. Each has rounds and turns of its own, so that it cannot stall other tokens.
+    pub reader_id: Option<u64>,
 }
 
 impl ScriptCall {
@@ -116,10 +118,11 @@ impl ScriptCommand {
         self,
         arguments: &[Bytes],
         request_id: Option<Bytes>,
+        reader_id: Option<u64>,
         ListenerState { script_cache, context, .. }: &ListenerState,
     ) -> Result<Action, CommandError> {
         if self == Self::Manage {
-            return manage_cache(arguments, script_cache);
+            return manage_cache(arguments, reader_id, script_cache);
         }
         let (name, key_count, arguments) = (&arguments[0], &arguments[1], &arguments[2..]);
         let declared_key_count = usize::try_from(parse_integer_argument(key_count, "value")?)
@@ -142,13 +145,25 @@ impl ScriptCommand {
         };
         let request_id = request_id.filter(|_| !keys.is_empty());
         let arguments = arguments.to_vec();
-        let call = ScriptCall { script, arguments, declared_key_count, keys, access, request_id };
+        let call = ScriptCall {
+            script,
+            arguments,
+            declared_key_count,
+            keys,
+            access,
+            request_id,
+            reader_id,
+        };
         call.validate_arguments()?;
         Ok(Action::Submit(Task::Script(call.into())))
     }
 }
 
-fn manage_cache(arguments: &[Bytes], cache: &ScriptCache) -> Result<Action, CommandError> {
+fn manage_cache(
+    arguments: &[Bytes],
+    reader_id: Option<u64>,
+    cache: &ScriptCache,
+) -> Result<Action, CommandError> {
     let subcommand = Keyword::new(&arguments[0]);
     Ok(Action::Reply(match (subcommand.as_str(), &arguments[1..]) {
         ("load", [source]) => {
@@ -159,6 +174,7 @@ fn manage_cache(arguments: &[Bytes], cache: &ScriptCache) -> Result<Action, Comm
                 keys: Vec::new(),
                 access: Access::Compile,
                 request_id: None,
+                reader_id,
             }))));
         }
         ("load", _) => return Err(CommandError::ArgumentCount("script|load")),

@@ -52,7 +52,7 @@ pub async fn execute_jobs(
 ) -> Option<Execution> {
     let pool = if lane == Lane::Short { &SHORT_POOL } else { &LONG_POOL };
     let (sender, receiver) = oneshot::channel();
-    pool.push_work(client_id, move || {
+    pool.push_work(jobs[0].calls[0].reader_id, client_id, move || {
         if !jobs.iter().all(|job| job.is_withdrawn()) {
             _ = sender.send(run_jobs(&jobs, keyspace, lane));
         }
@@ -80,7 +80,14 @@ fn run_jobs(jobs: &[Arc<Job>], keyspace: Keyspace, lane: Lane) -> Execution {
             }
             let (reply, size) = match result {
                 Ok(reply) => reply,
-                Err(_) if lane == Lane::Short => break,
+                // The earlier scripts' values have counted too, so this one runs again in the next round.
+                Err(ExceededLimit::WrittenSize(_)) if execution.keyspace.has_writes() => {
+                    execution.replies.extend((!replies.is_empty()).then_some(replies));
+                    return execution;
+                }
+                Err(ExceededLimit::Time(_) | ExceededLimit::Memory(_)) if lane == Lane::Short => {
+                    break;
+                }
                 Err(limit) => (ScriptReply::Error(limit.to_string()), 0),
             };
             replies.push(reply);

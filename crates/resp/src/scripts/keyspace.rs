@@ -16,7 +16,7 @@ use crate::several_keys::TransactionCommand;
 use crate::writes::find_status_error;
 
 /// The largest total size of the written values. The rest of a transaction is for its receipt, its keys and its request ID.
-const MAX_WRITTEN_SIZE: usize = MAX_TRANSACTION_BYTES
+pub const MAX_WRITTEN_SIZE: usize = MAX_TRANSACTION_BYTES
     - MAX_VALUE_SIZE
     - 4 * MAX_TRANSACTION_KEY_BYTES
     - 32 * MAX_REQUEST_ID_SIZE;
@@ -102,6 +102,12 @@ impl Keyspace {
         self.entries.iter().filter_map(|entry| entry.state.value.as_ref()).map(Bytes::len).sum()
     }
 
+    /// Returns the size of the values that the commit stores.
+    pub fn get_written_size(&self) -> usize {
+        let changed_entries = self.entries.iter().filter(|entry| entry.is_changed());
+        changed_entries.filter_map(|entry| entry.state.value.as_ref()).map(Bytes::len).sum()
+    }
+
     /// Iterates over each key, with the operation that checks its version and stores its change.
     pub fn iter_commit_operations(&self) -> impl Iterator<Item = (&Bytes, Operation)> {
         self.entries.iter().map(|entry| (&entry.key, entry.create_commit_operation()))
@@ -128,7 +134,7 @@ impl Keyspace {
         let parsed = TransactionCommand::parse_key_command(specification, &command[1..]);
         match (parsed, specification.handler, &command[1..]) {
             (Some(Ok(command)), ..) => self.apply_command(command, access),
-            (Some(Err(error @ CommandError::Unsupported(..))), ..) => Err(error),
+            (Some(Err(error)), ..) if error.is_incompatibility() => Err(error),
             (Some(Err(error)), ..) => Ok(Reply::from_error(error)),
             (_, Handler::Session(SessionCommand::Time), _) => Ok(Reply::from_time(self.unix_ms)),
             (_, Handler::Session(SessionCommand::Ping), []) => Ok(Reply::Status("PONG")),
@@ -162,9 +168,6 @@ impl Keyspace {
             require_size("result_size", result_size, MAX_TRANSACTION_RESULT_BYTES)?;
             results.push(OperationResult::Exact(result));
         }
-        let changed_entries = self.entries.iter().filter(|entry| entry.is_changed());
-        let written_values = changed_entries.filter_map(|entry| entry.state.value.as_ref());
-        require_size("written_size", written_values.map(Bytes::len).sum(), MAX_WRITTEN_SIZE)?;
         Ok(format.format_reply(&results, self.unix_ms))
     }
 

@@ -94,13 +94,14 @@ fn matches_escape(byte: u8, letter: u8) -> bool {
     is_member == letter.is_ascii_lowercase()
 }
 
+/// Returns whether `byte` is in `set`, which ends with its `]`. A `%` behind a range escapes that, as in Lua.
 fn matches_set(byte: u8, mut set: &[u8]) -> bool {
     loop {
         let is_member;
         (is_member, set) = match *set {
-            [] => return false,
+            [] | [_] => return false,
             [b'%', letter, ref rest @ ..] => (matches_escape(byte, letter), rest),
-            [first, b'-', last, ref rest @ ..] => ((first..=last).contains(&byte), rest),
+            [first, b'-', last, _, ..] => ((first..=last).contains(&byte), &set[3..]),
             [member, ref rest @ ..] => (member == byte, rest),
         };
         if is_member {
@@ -113,8 +114,8 @@ fn matches_class(byte: u8, class: &[u8]) -> bool {
     match *class {
         [b'.'] => true,
         [b'%', letter] => matches_escape(byte, letter),
-        [b'[', b'^', ref set @ .., b']'] => !matches_set(byte, set),
-        [b'[', ref set @ .., b']'] => matches_set(byte, set),
+        [b'[', b'^', ref set @ ..] => !matches_set(byte, set),
+        [b'[', ref set @ ..] => matches_set(byte, set),
         _ => class[0] == byte,
     }
 }
@@ -141,7 +142,7 @@ impl Matcher<'_> {
         mut pattern: &[u8],
         depth: usize,
     ) -> mlua::Result<Option<usize>> {
-        if depth > MAX_DEPTH {
+        if depth >= MAX_DEPTH {
             return create_error("too complex");
         }
         loop {

@@ -9,16 +9,19 @@
 //! | [`scheduler`] | Lets the scripts on the same keys share a round: a read, their runs and a commit |
 //! | [`commit`], [`receipt`] | Build the transactions, also under `ONCE` |
 //! | [`executor`], [`thread_pool`] | Run a round's scripts on threads of their own |
-//! | [`sandbox`], [`lua_patterns`], [`values`] | The interpreter and its limits |
+//! | [`sandbox`], [`hook_timer`], [`lua_patterns`] | The interpreter and its limits |
+//! | [`values`], [`numbers`] | Convert values, and draw random numbers, as Redis does |
 //! | [`keyspace`] | Executes `redis.call` on the copy |
 
 mod cache;
 mod command;
 mod commit;
 mod executor;
+mod hook_timer;
 mod job;
 mod keyspace;
 mod lua_patterns;
+mod numbers;
 mod receipt;
 mod sandbox;
 mod scheduler;

@@ -1,4 +1,5 @@
-//! A Lua 5.1 interpreter that runs one script at a time, within a [`Budget`]. `sandbox.lua` defines what a script can reach.
+//! A Lua 5.1 interpreter that runs one script at a time, within a [`Budget`]. `sandbox.lua` and `libraries.lua` define what a
+//! script can reach.
 
 use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
@@ -11,22 +12,22 @@ use epochkv_kv::MAX_TRANSACTION_BYTES;
 use epochkv_platform::clock::get_thread_cpu_us;
 use mlua::chunk::ChunkMode;
 use mlua::{
-    Function, HookTriggers, IntoLuaMulti, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table,
-    Value, VmState,
+    FromLua, Function, IntoLuaMulti, Lua, LuaOptions, LuaString, MultiValue, StdLib, Table, Value,
 };
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
 use super::cache::{Script, compute_sha1_text};
 use super::command::{Access, ScriptCall};
-use super::keyspace::{Keyspace, require_size};
+use super::hook_timer::HookTimer;
+use super::keyspace::{Keyspace, MAX_WRITTEN_SIZE, require_size};
 use super::lua_patterns::{Capture, find_match};
-use super::values::{ScriptReply, convert_argument, convert_result, convert_to_lua};
+use super::numbers::{RandomGenerator, truncate_number};
+use super::values::{
+    ScriptReply, convert_argument, convert_result, convert_to_lua, truncate_at_nul,
+};
 use crate::arguments::CommandError;
+use crate::handshake::REDIS_VERSION;
 use crate::reply::Reply;
 
-/// The count of instructions between two checks of the time. One instruction can copy all of a script's memory.
-const HOOK_INTERVAL: u32 = 64;
 /// The memory above which an interpreter is replaced after a run.
 const MAX_IDLE_MEMORY_SIZE: usize = 1 << 20;
 /// The most compiled scripts that an interpreter keeps, with their sources.
@@ -43,13 +44,18 @@ pub struct Budget {
     pub source_size: usize,
 }
 
-/// The part of a [`Budget`] that a run has exceeded.
+/// A limit that a run has exceeded, and that another round may meet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExceededLimit {
     #[error("ERR the script exceeds max_script_cpu_time {0:?}, and has had no effect")]
     Time(Duration),
     #[error("ERR the script exceeds max_script_memory_size {0}, and has had no effect")]
     Memory(usize),
+    /// It includes the values that the earlier scripts of the round have written.
+    #[error(
+        "ERR written_size {0} exceeds max_written_size {MAX_WRITTEN_SIZE}; the script has had no effect"
+    )]
+    WrittenSize(usize),
 }
 
 /// What the host functions know about the current run.
@@ -59,11 +65,12 @@ struct RunState {
     budget: Cell<Budget>,
     /// The earliest time at which the CPU time can be used up, and the thread's CPU time at which it is.
     deadline: Cell<(Instant, u64)>,
-    random: RefCell<Option<SmallRng>>,
+    random: RefCell<Option<RandomGenerator>>,
 }
 
 pub struct Sandbox {
     lua: Lua,
+    hook_timer: HookTimer,
     state: Rc<RunState>,
     /// What `sandbox.lua` returns.
     runner: Function,
@@ -100,7 +107,10 @@ impl RunState {
                     .map_err(mlua::Error::external)?
             }
         };
-        convert_to_lua(lua, reply)
+        match self.keyspace.borrow().get_written_size() {
+            0..=MAX_WRITTEN_SIZE => convert_to_lua(lua, reply),
+            size => Err(mlua::Error::external(ExceededLimit::WrittenSize(size))),
+        }
     }
 
     fn repeat_text(&self, lua: &Lua, text: &[u8], count: f64) -> mlua::Result<LuaString> {
@@ -120,7 +130,9 @@ impl RunState {
         let (subject, pattern) = (subject.as_bytes(), pattern.as_bytes());
         let start = convert_position(position, subject.len());
         let Some((range, captures)) =
-            find_match(&subject, &pattern, start, is_anchored, &|| self.check_time())?
+            find_match(&subject, truncate_at_nul(&pattern), start, is_anchored, &|| {
+                self.check_time()
+            })?
         else {
             return Value::Nil.into_lua_multi(lua);
         };
@@ -156,6 +168,11 @@ fn find_text(
     }
 }
 
+/// Returns whether `string.find` treats `pattern` as a pattern, and not as plain text.
+fn has_special_characters(_: &Lua, pattern: LuaString) -> mlua::Result<bool> {
+    Ok(truncate_at_nul(&pattern.as_bytes()).iter().any(|byte| b"^$*+?.([%-".contains(byte)))
+}
+
 /// Returns the table `host` of `sandbox.lua`.
 fn create_host_table(lua: &Lua, state: &Rc<RunState>) -> mlua::Result<Table> {
     let states: [_; 5] = std::array::from_fn(|_| state.clone());
@@ -170,13 +187,13 @@ fn create_host_table(lua: &Lua, state: &Rc<RunState>) -> mlua::Result<Table> {
     };
     let find_pattern = move |lua: &Lua, arguments| pattern_state.find_pattern(lua, arguments);
     let compute_sha1 = |_: &Lua, text: LuaString| Ok(compute_sha1_text(&text.as_bytes()));
-    let set_random_seed = move |_: &Lua, seed: f64| {
-        seed_state.random.replace(Some(SmallRng::seed_from_u64(seed.to_bits())));
+    let set_random_seed = move |_: &Lua, seed: i32| {
+        seed_state.random.replace(Some(RandomGenerator::new(seed)));
         Ok(())
     };
     let draw_random_fraction = move |_: &Lua, ()| {
         let mut random = random_state.random.borrow_mut();
-        Ok(random.get_or_insert_with(|| SmallRng::from_rng(&mut rand::rng())).random::<f64>())
+        Ok(random.get_or_insert_with(|| RandomGenerator::new(rand::random())).draw_fraction())
     };
     lua.create_table_from([
         ("abort", lua.create_function(abort)?),
@@ -184,6 +201,8 @@ fn create_host_table(lua: &Lua, state: &Rc<RunState>) -> mlua::Result<Table> {
         ("repeat_text", lua.create_function(repeat_text)?),
         ("find_pattern", lua.create_function(find_pattern)?),
         ("find_text", lua.create_function(find_text)?),
+        ("has_special_characters", lua.create_function(has_special_characters)?),
+        ("truncate_number", lua.create_function(|_, number| truncate_number(number))?),
         ("compute_sha1", lua.create_function(compute_sha1)?),
         ("set_random_seed", lua.create_function(set_random_seed)?),
         ("draw_random_fraction", lua.create_function(draw_random_fraction)?),
@@ -232,12 +251,16 @@ impl Sandbox {
             random: None.into(),
         });
         let host = create_host_table(&lua, &state)?;
-        let runner = lua.load(include_str!("sandbox.lua")).set_name("@sandbox").call(host)?;
+        let libraries: Table =
+            lua.load(include_str!("libraries.lua")).set_name("@libraries").call(&host)?;
+        let runner = (lua.load(include_str!("sandbox.lua")).set_name("@sandbox")).call((
+            host,
+            libraries,
+            REDIS_VERSION,
+        ))?;
         let hook_state = state.clone();
-        lua.set_hook(HookTriggers::new().every_nth_instruction(HOOK_INTERVAL), move |_, _| {
-            hook_state.check_time().map(|()| VmState::Continue)
-        })?;
-        Ok(Self { lua, state, runner, compiled_scripts: HashMap::new() })
+        let hook_timer = HookTimer::install(&lua, move || hook_state.check_time())?;
+        Ok(Self { lua, hook_timer, state, runner, compiled_scripts: HashMap::new() })
     }
 
     /// Runs `call` on this thread's interpreter, and returns its reply and that reply's memory.
@@ -288,11 +311,11 @@ impl Sandbox {
         }
         let (keys, arguments) = call.arguments.split_at(call.declared_key_count);
         let arguments = (function, self.create_list(keys)?, self.create_list(arguments)?);
-        match self.runner.call(arguments)? {
+        match self.hook_timer.run_with_ticks(|| self.runner.call(arguments))? {
             (true, result) => convert_result(result),
             (false, message) => {
-                let message = message.as_string().map(LuaString::to_string_lossy);
-                let message = shorten_message(&message.unwrap_or_default());
+                let message = LuaString::from_lua(message, &self.lua)?.as_bytes();
+                let message = shorten_message(&String::from_utf8_lossy(truncate_at_nul(&message)));
                 Ok(create_error_reply(format!("{message} script: {hash}")))
             }
         }
@@ -326,4 +349,39 @@ impl Sandbox {
 fn create_error_reply(message: String) -> (ScriptReply, usize) {
     let size = message.len();
     (ScriptReply::Error(message), size)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scripts::ScriptCache;
+
+    /// Returns whether `count` comparisons of 16 MB exceed `cpu_time`, and the CPU time that they take.
+    fn run_comparisons(count: usize, cpu_time: Duration) -> (bool, Duration) {
+        let source =
+            format!("local text = ('\\0'):rep(16e6) {}", "if text < text then end ".repeat(count));
+        let call = ScriptCall {
+            script: ScriptCache::default().insert_source(&source.into()).unwrap(),
+            arguments: Vec::new(),
+            declared_key_count: 0,
+            keys: Vec::new(),
+            access: Access::Read,
+            request_id: None,
+            reader_id: None,
+        };
+        let budget = Budget { cpu_time, memory_size: 32 << 20, source_size: usize::MAX };
+        let start_cpu_us = get_thread_cpu_us();
+        let result = Sandbox::run_call(&call, &mut Keyspace::default(), budget);
+        let used_time = Duration::from_micros(get_thread_cpu_us() - start_cpu_us);
+        (matches!(result, Err(ExceededLimit::Time(_))), used_time)
+    }
+
+    /// Lua compares strings with two library calls for each zero byte, within one instruction.
+    #[test]
+    fn slow_instructions_end_near_the_cpu_limit() {
+        let (_, comparison_time) = run_comparisons(1, Duration::from_secs(600));
+        let (is_exceeded, used_time) = run_comparisons(100, comparison_time);
+        assert!(is_exceeded);
+        assert!(used_time < 8 * comparison_time, "{used_time:?} at a limit of {comparison_time:?}");
+    }
 }

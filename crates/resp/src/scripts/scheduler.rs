@@ -1,7 +1,7 @@
 //! Lets one node's scripts on the same keys share a round: one read, their runs in order, and one commit.
 //!
-//! Each set of keys has at most one round at a time, so those scripts never conflict with each other. A job's reply is
-//! linearizable in one of two ways:
+//! Each set of keys has at most one round at a time, so those scripts never conflict with each other. Only a token with
+//! the role `read` has separate rounds, which write nothing. A job's reply is linearizable in one of two ways:
 //!
 //! - The round writes a key. Its commit starts after the job has arrived, and checks the version of every key. Writes that
 //!   undo each other need it too, because each job's reply depends on those of the others.
@@ -56,16 +56,20 @@ struct Member {
     derived_id: Option<Bytes>,
 }
 
+/// A set of keys, and the [`ScriptCall::reader_id`] of the jobs.
+type RunnerId = (Vec<Bytes>, Option<u64>);
+
 pub struct Scheduler {
     node: NodeHandle,
-    /// For each set of keys that has a runner, the jobs that it has not taken.
-    arrivals: Mutex<HashMap<Vec<Bytes>, Vec<Member>>>,
+    /// For each runner, the jobs that it has not taken.
+    arrivals: Mutex<HashMap<RunnerId, Vec<Member>>>,
 }
 
 /// Runs the rounds on one set of keys until no job is left.
 struct Runner {
     scheduler: Arc<Scheduler>,
     keys: Vec<Bytes>,
+    id: RunnerId,
     lane: Lane,
     members: VecDeque<Member>,
     /// The state for the next round, if no read is needed.
@@ -80,6 +84,10 @@ type Participants = Vec<(Member, Vec<ScriptReply>)>;
 impl Member {
     fn get_first_call(&self) -> &ScriptCall {
         &self.job.calls[0]
+    }
+
+    fn get_runner_id(&self) -> RunnerId {
+        (self.get_first_call().keys.clone(), self.get_first_call().reader_id)
     }
 
     fn send_outcome(self, outcome: Outcome) {
@@ -103,9 +111,9 @@ impl Scheduler {
         job: Arc<Job>,
         memory: ClientMemory,
     ) -> impl Future<Output = Outcome> + use<> {
-        let ((sender, receiver), keys) = (oneshot::channel(), job.calls[0].keys.clone());
+        let (sender, receiver) = oneshot::channel();
         let member = Member { job, memory, sender, precedes_read: false, derived_id: None };
-        match self.arrivals.lock().entry(keys) {
+        match self.arrivals.lock().entry(member.get_runner_id()) {
             Entry::Occupied(mut entry) => entry.get_mut().push(member),
             Entry::Vacant(entry) => {
                 entry.insert(Vec::new());
@@ -119,6 +127,7 @@ impl Scheduler {
         let runner = Runner {
             scheduler: self.clone(),
             keys: member.get_first_call().keys.clone(),
+            id: member.get_runner_id(),
             lane,
             members: [member].into(),
             keyspace: None,
@@ -143,7 +152,7 @@ impl Runner {
         if self.lane == Lane::Short {
             let mut arrivals = self.scheduler.arrivals.lock();
             self.members
-                .extend(arrivals.get_mut(&self.keys).expect("a runner has its entry").drain(..));
+                .extend(arrivals.get_mut(&self.id).expect("a runner has its entry").drain(..));
         }
     }
 
@@ -153,9 +162,9 @@ impl Runner {
         if self.lane == Lane::Short {
             let mut arrivals = self.scheduler.arrivals.lock();
             self.members
-                .extend(arrivals.get_mut(&self.keys).expect("a runner has its entry").drain(..));
+                .extend(arrivals.get_mut(&self.id).expect("a runner has its entry").drain(..));
             if self.members.is_empty() {
-                arrivals.remove(&self.keys);
+                arrivals.remove(&self.id);
             }
         }
         !self.members.is_empty()

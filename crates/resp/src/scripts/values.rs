@@ -6,6 +6,7 @@ use mlua::{Lua, Table, Value};
 use serde::{Deserialize, Serialize};
 
 use super::keyspace::require_size;
+use super::numbers::{format_number, truncate_number};
 use crate::arguments::CommandError;
 use crate::reply::Reply;
 
@@ -32,7 +33,7 @@ impl From<ScriptReply> for Reply {
             ScriptReply::Integer(value) => Self::Integer(value),
             ScriptReply::Bulk(value) => Self::Bulk(value),
             ScriptReply::Status(text) => Self::CustomStatus(text.replace(['\r', '\n'], " ")),
-            ScriptReply::Error(message) => Self::from_error(message),
+            ScriptReply::Error(message) => Self::CustomError(message.replace(['\r', '\n'], " ")),
             ScriptReply::Array(items) => Self::Array(items.into_iter().map(Self::from).collect()),
         }
     }
@@ -60,8 +61,8 @@ pub fn convert_to_lua(lua: &Lua, reply: Reply) -> mlua::Result<Value> {
 pub fn convert_argument(value: &Value) -> Option<Bytes> {
     match *value {
         Value::String(ref text) => Some(Bytes::copy_from_slice(&text.as_bytes())),
-        Value::Integer(number) => Some(number.to_string().into()),
-        Value::Number(number) => Some(number.to_string().into()),
+        Value::Integer(number) => Some(format_number(number as f64).into()),
+        Value::Number(number) => Some(format_number(number).into()),
         _ => None,
     }
 }
@@ -83,7 +84,7 @@ fn convert_value(value: Value, depth: usize, size: &mut usize) -> mlua::Result<S
     Ok(match value {
         Value::Boolean(true) => ScriptReply::Integer(1),
         Value::Integer(number) => ScriptReply::Integer(number),
-        Value::Number(number) => ScriptReply::Integer(number as i64),
+        Value::Number(number) => ScriptReply::Integer(truncate_number(number)?),
         Value::String(text) => {
             add_size(size, text.as_bytes().len())?;
             ScriptReply::Bulk(Bytes::copy_from_slice(&text.as_bytes()))
@@ -93,27 +94,35 @@ fn convert_value(value: Value, depth: usize, size: &mut usize) -> mlua::Result<S
     })
 }
 
+/// Returns the part of `text` that Redis uses where it needs a C string.
+pub fn truncate_at_nul(text: &[u8]) -> &[u8] {
+    &text[..memchr::memchr(0, text).unwrap_or(text.len())]
+}
+
 fn convert_table(table: &Table, depth: usize, size: &mut usize) -> mlua::Result<ScriptReply> {
-    let mut find_text = |name| -> mlua::Result<_> {
-        let Value::String(text) = table.raw_get(name)? else { return Ok(None) };
+    let refuse_reply =
+        |name, reason| Err(mlua::Error::external(CommandError::Unsupported(name, reason)));
+    if let Value::String(message) = table.raw_get("err")? {
+        let message = message.as_bytes();
+        add_size(size, message.len())?;
+        let message = String::from_utf8_lossy(truncate_at_nul(&message));
+        return Ok(ScriptReply::Error(message.trim_end_matches(['\r', '\n']).into()));
+    }
+    if let Value::String(text) = table.raw_get("ok")? {
         add_size(size, text.as_bytes().len())?;
-        Ok(Some(text.to_string_lossy()))
-    };
-    if let Some(message) = find_text("err")? {
-        return Ok(ScriptReply::Error(message));
+        return match str::from_utf8(truncate_at_nul(&text.as_bytes())) {
+            Ok(text) => Ok(ScriptReply::Status(text.into())),
+            Err(_) => refuse_reply("a status that is not UTF-8".into(), "return a string"),
+        };
     }
-    if let Some(text) = find_text("ok")? {
-        return Ok(ScriptReply::Status(text));
-    }
-    let items = table.sequence_values().map(|item| convert_value(item?, depth + 1, size));
-    let items = items.collect::<mlua::Result<Vec<_>>>()?;
-    if items.is_empty() {
-        for name in ["double", "big_number", "verbatim_string", "map", "set"] {
-            if !table.raw_get::<Value>(name)?.is_nil() {
-                let (name, reason) = (format!("the reply type {name}"), "scripts use RESP2 types");
-                return Err(mlua::Error::external(CommandError::Unsupported(name, reason)));
-            }
+    for name in ["double", "big_number", "verbatim_string", "map", "set"] {
+        if let ("double", Value::Integer(_) | Value::Number(_))
+        | ("big_number", Value::String(_))
+        | ("verbatim_string" | "map" | "set", Value::Table(_)) = (name, table.raw_get(name)?)
+        {
+            return refuse_reply(format!("the reply type {name}"), "scripts use RESP2 types");
         }
     }
-    Ok(ScriptReply::Array(items))
+    let items = table.sequence_values().map(|item| convert_value(item?, depth + 1, size));
+    items.collect::<mlua::Result<_>>().map(ScriptReply::Array)
 }
