@@ -49,6 +49,12 @@ pub enum CommandOutcome {
         /// The attempt that a retry must exceed.
         key_timestamp: Attempt,
     },
+    /// The command would copy more than its [`Reservation`](crate::Reservation) covers. It has no effect, and stores no
+    /// record. A part with an attempt is `Rejected` instead.
+    Unreserved {
+        /// The size that a retry must reserve.
+        required_bytes: usize,
+    },
     /// The command is a [`Settle`](crate::Settle).
     Settled,
 }

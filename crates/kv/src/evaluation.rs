@@ -104,7 +104,7 @@ pub(crate) fn evaluate_part(
             KeyRecord { version: state.version, ..new_state.as_ref().unwrap_or(state).as_record() };
         let (result, record) = evaluate_change(change, current, 0, &mut buffer);
         if let Some(record) = record {
-            new_state = Some(record.into());
+            new_state = Some(new_state.as_ref().unwrap_or(state).create_successor(record));
         }
         if *is_required && result.status != WriteStatus::Applied {
             summary.status = WriteStatus::ConditionFailed;

@@ -24,6 +24,19 @@ pub(crate) struct KeyState {
 }
 
 impl KeyState {
+    /// Returns the state of `record`. A change of only the deadline shares the value, which no reservation covers.
+    #[inline]
+    pub fn create_successor(&self, record: KeyRecord) -> Self {
+        match &self.value {
+            StateValue::Shared(value) if record.value == Some(value) => Self {
+                value: self.value.clone(),
+                version: record.version,
+                lifetime: record.lifetime,
+            },
+            _ => record.into(),
+        }
+    }
+
     #[inline]
     pub fn as_record(&self) -> KeyRecord<'_> {
         let value = match &self.value {

@@ -19,6 +19,7 @@ mod queue;
 mod records;
 mod removal;
 mod request_id;
+mod reservation;
 mod scan;
 mod snapshot;
 mod store;
@@ -38,7 +39,7 @@ pub use lifetime::{
 pub use packed_map::prefetch_value;
 pub use payload::{
     encode_batch, encode_command, encode_command_with_digest, encode_part, encode_settle,
-    find_encoded_expiry_s, get_encoded_key, visit_encoded_durations,
+    find_encoded_expiry_s, get_encoded_key, insert_reservation, visit_encoded_durations,
 };
 pub use queue::{
     AttemptKnowledge, AttemptOutcomes, AttemptStatus, DrainedEntries, EntryEvaluation, EntryNumber,
@@ -53,6 +54,7 @@ pub use request_id::{
     GENERATED_LIFETIME_S, find_embedded_time, format_request_id, format_request_id_with_lifetime,
     get_request_expiry_s, is_permanent_id, normalize_request_id,
 };
+pub use reservation::Reservation;
 pub use snapshot::{
     QueueCopy, QueueEffects, QueueSummary, RecordSelection, RoundFailure, SalvagedQueues,
     SnapshotQuery, SnapshotResolver,

@@ -237,17 +237,26 @@ impl<'a> RequestRecord<'a> {
         Self::decode(bytes).expect("a stored request record is valid")
     }
 
-    pub fn to_stored_result(&self) -> StoredResult {
-        StoredResult { fingerprint: self.fingerprint, result: self.to_result() }
+    pub fn get_value_size(&self) -> usize {
+        self.previous_value.map_or(0, <[u8]>::len)
+    }
+
+    /// Returns the content, with the previous value that `convert_value` makes of its bytes.
+    pub fn to_stored_result(&self, convert_value: impl FnOnce(&[u8]) -> Bytes) -> StoredResult {
+        StoredResult { fingerprint: self.fingerprint, result: self.create_result(convert_value) }
     }
 
     pub fn to_result(&self) -> WriteResult {
+        self.create_result(Bytes::copy_from_slice)
+    }
+
+    fn create_result(&self, convert_value: impl FnOnce(&[u8]) -> Bytes) -> WriteResult {
         WriteResult {
             status: self.status,
             version: self.version,
             was_present: self.was_present,
             counter: self.counter,
-            previous_value: self.previous_value.map(Bytes::copy_from_slice),
+            previous_value: self.previous_value.map(convert_value),
         }
     }
 }

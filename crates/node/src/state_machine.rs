@@ -6,8 +6,8 @@ use bytes::Bytes;
 use epochkv_consensus::{Instance, Proposal, RangeId, copy_payload};
 use epochkv_control::{ConfigCommand, ConfigResult, ConfigState};
 use epochkv_kv::{
-    ApplySink, Batch, Command, CommandOutcome, CommandTime, ExpiryChange, MemoryUse, Part, Settle,
-    Store, StoreStats, WriteResult,
+    ApplySink, Batch, Command, CommandOutcome, CommandTime, ExpiryChange, MemoryUse, Part,
+    Reservation, Settle, Store, StoreStats, WriteResult,
 };
 
 use crate::encoding::{decode_exact, encode_into};
@@ -61,6 +61,8 @@ pub(crate) enum Outcome {
     Write(WriteResult),
     Batch(Vec<WriteResult>),
     Configuration(Vec<ConfigResult>),
+    /// The command has had no effect, and must be proposed again with a reservation of this size.
+    Unreserved(usize),
     /// A horizon or a `Settle` has no result. That of a part or a queued command follows in a queue event.
     Absent,
 }
@@ -71,6 +73,7 @@ impl From<CommandOutcome> for Outcome {
         match outcome {
             CommandOutcome::Write(result) => Self::Write(result),
             CommandOutcome::Batch(results) => Self::Batch(results),
+            CommandOutcome::Unreserved { required_bytes } => Self::Unreserved(required_bytes),
             CommandOutcome::Queued(_)
             | CommandOutcome::Rejected { .. }
             | CommandOutcome::Settled => Self::Absent,
@@ -86,33 +89,48 @@ pub(crate) struct StateMachine {
 }
 
 pub(crate) fn encode_write(command: &Command, time_s: u32) -> Bytes {
-    encode_timed_payload(command.get_size(), time_s, |payload| {
+    encode_timed_payload(command.get_size(), time_s, None, |payload| {
         epochkv_kv::encode_command(command, payload)
     })
 }
 
 /// Like [`encode_write`], with the digest of a long expected value. Since cluster version 5.
-pub(crate) fn encode_write_with_digest(command: &Command, time_s: u32) -> Bytes {
-    encode_timed_payload(command.get_size(), time_s, |payload| {
+pub(crate) fn encode_write_with_digest(
+    command: &Command,
+    time_s: u32,
+    reservation: Option<Reservation>,
+) -> Bytes {
+    encode_timed_payload(command.get_size(), time_s, reservation, |payload| {
         epochkv_kv::encode_command_with_digest(command, payload)
     })
 }
 
 /// Since cluster version 5.
-pub(crate) fn encode_part(part: &Part, time_s: u32) -> Bytes {
-    encode_timed_payload(part.get_size(), time_s, |payload| epochkv_kv::encode_part(part, payload))
+pub(crate) fn encode_part(part: &Part, time_s: u32, reservation: Option<Reservation>) -> Bytes {
+    encode_timed_payload(part.get_size(), time_s, reservation, |payload| {
+        epochkv_kv::encode_part(part, payload)
+    })
 }
 
-/// `size` is that of the command's keys and values.
+/// `size` is that of the command's keys and values. A `reservation` needs cluster version 6.
 #[inline]
-fn encode_timed_payload(size: usize, time_s: u32, encode_command: impl Fn(&mut Vec<u8>)) -> Bytes {
+fn encode_timed_payload(
+    size: usize,
+    time_s: u32,
+    reservation: Option<Reservation>,
+    encode_command: impl Fn(&mut Vec<u8>),
+) -> Bytes {
     thread_local! {
         static BUFFER: RefCell<Vec<u8>> = RefCell::default();
     }
     let encode_payload = |payload: &mut Vec<u8>| {
         payload.push(FIRST_USE_COMMAND_KIND);
         payload.extend_from_slice(&time_s.to_le_bytes());
+        let start = payload.len();
         encode_command(payload);
+        if let Some(reservation) = reservation {
+            epochkv_kv::insert_reservation(reservation, start, payload);
+        }
     };
     if size > MAX_COPIED_COMMAND_SIZE {
         let mut payload = Vec::with_capacity(size + 80);
@@ -127,12 +145,15 @@ fn encode_timed_payload(size: usize, time_s: u32, encode_command: impl Fn(&mut V
 }
 
 /// Since cluster version 5. Steps with a permanent ID get `permanent_time_s`, and the others `time_s`.
-pub(crate) fn encode_batch(batch: &Batch, time_s: u32, permanent_time_s: u32) -> Bytes {
-    let mut payload = Vec::with_capacity(batch.get_size() + 40);
-    payload.push(FIRST_USE_COMMAND_KIND);
-    payload.extend_from_slice(&time_s.to_le_bytes());
-    epochkv_kv::encode_batch(batch, permanent_time_s, &mut payload);
-    payload.into()
+pub(crate) fn encode_batch(
+    batch: &Batch,
+    time_s: u32,
+    permanent_time_s: u32,
+    reservation: Option<Reservation>,
+) -> Bytes {
+    encode_timed_payload(batch.get_size(), time_s, reservation, |payload| {
+        epochkv_kv::encode_batch(batch, permanent_time_s, payload)
+    })
 }
 
 /// Since cluster version 5.

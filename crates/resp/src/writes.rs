@@ -259,7 +259,12 @@ impl WriteFormat {
 
 /// Returns every field of `result`. That of a transaction has those of its operations on the key in `operations`.
 fn format_fields(result: WriteResult) -> Reply {
-    let operations = result.decode_operation_results();
+    let mut operations = result.decode_operation_results();
+    // The record has a repeated value only once.
+    let values = operations.iter().flatten().flat_map(|result| &result.previous_value);
+    if values.map(|value| value.len()).sum::<usize>() > epochkv_kv::MAX_TRANSACTION_RESULT_BYTES {
+        operations.iter_mut().flatten().for_each(|result| result.previous_value = None);
+    }
     let is_aborted = operations.is_some() && result.status != WriteStatus::Applied;
     let status = if is_aborted { "aborted" } else { get_status_name(result.status) };
     let counter = result.counter.filter(|_| operations.is_none());

@@ -1,6 +1,7 @@
 //! Legal requests that press on the memory of node processes. See `docs/operate/memory.md`.
 
 mod buffers;
+mod copied_values;
 mod listings;
 mod load;
 mod mixed;

@@ -121,6 +121,16 @@ impl BufferedMap {
         }
     }
 
+    /// Returns `part`, a slice of the value at `position`, like [`Page::share_bytes`](super::Page::share_bytes).
+    pub fn share_bytes(&self, position: BufferedPosition, part: &[u8]) -> bytes::Bytes {
+        match position {
+            BufferedPosition::Tree(position) => {
+                self.tree.get_value(position).expect("position has a value").1.share_bytes(part)
+            }
+            BufferedPosition::Buffer(_) => bytes::Bytes::copy_from_slice(part),
+        }
+    }
+
     /// Inserts the entry of `key`, which is absent and has `position`.
     pub fn insert(&mut self, position: BufferedPosition, key: &[u8], value: &[u8]) {
         let entry = Entry::new(key, value);

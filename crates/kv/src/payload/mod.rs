@@ -3,6 +3,9 @@
 //! The operation starts with one byte: its kind in the low 4 bits, and flags above them. The kind
 //! [`EXTENSION`] is followed by a second byte. Request records keep a hash of the operation's
 //! bytes, so this encoding is part of the disk format.
+//!
+//! Since cluster version 6, one byte with a [`Reservation`] may precede the operation: the kind [`EXTENSION`], and a code
+//! from 1 to 15 in place of the flags. The hash omits it.
 
 mod condition_digest;
 mod settle;
@@ -16,8 +19,9 @@ use crate::codec::{Reader, Scratch, Writer, select_flag};
 use crate::records::RequestRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
-    Command, Condition, Deadline, Expiry, IdFingerprint, LifetimeOperation, MAX_KEY_SIZE,
-    Operation, ReadResult, RemovalStep, RestoredRecord, Settle, WriteStatus,
+    Command, CommandTime, Condition, Deadline, Expiry, IdFingerprint, LifetimeOperation,
+    MAX_KEY_SIZE, Operation, ReadResult, RemovalStep, Reservation, RestoredRecord, Settle,
+    WriteStatus,
 };
 use condition_digest::ConditionDigest;
 pub use condition_digest::encode_command_with_digest;
@@ -77,6 +81,30 @@ pub fn encode_command(command: &Command, output: &mut Vec<u8>) {
 fn encode_header(key: &[u8], request_id: &[u8], output: &mut Vec<u8>) {
     output.write_sized(key);
     EncodedId::write(request_id, output);
+}
+
+/// Adds `reservation` to the command, batch or part that `output` has from `start` on. It needs cluster version 6.
+#[inline]
+pub fn insert_reservation(reservation: Reservation, start: usize, output: &mut Vec<u8>) {
+    let mut reader = Reader(&output[start..]);
+    (reader.read_sized().and_then(|_| EncodedId::read(&mut reader)))
+        .expect("output has an encoded payload at start");
+    output.insert(output.len() - reader.0.len(), EXTENSION | reservation.encode() << 4);
+}
+
+/// Reads the reservation after a payload's request ID, if there is one.
+#[inline]
+fn read_reservation(reader: &mut Reader) -> Option<Reservation> {
+    let (tag, rest) = reader.0.split_first().filter(|&(tag, _)| tag & KIND_MASK == EXTENSION)?;
+    Reservation::decode(tag >> 4).inspect(|_| reader.0 = rest)
+}
+
+/// Returns the reservation of `payload`. Without one, it may copy any size.
+#[inline]
+pub(crate) fn find_reservation(payload: &[u8]) -> Option<Reservation> {
+    let mut reader = Reader(payload);
+    reader.read_sized().and_then(|_| EncodedId::read(&mut reader))?;
+    read_reservation(&mut reader)
 }
 
 #[inline]
@@ -218,6 +246,7 @@ pub fn visit_encoded_durations(payload: &[u8], mut visit: impl FnMut(Deadline, O
     let mut reader = Reader(payload);
     let tag = (reader.read_sized())
         .and_then(|_| EncodedId::read(&mut reader))
+        .inspect(|_| _ = read_reservation(&mut reader))
         .and_then(|_| reader.read_byte());
     let may_have_duration =
         tag.is_some_and(|tag| matches!(tag & KIND_MASK, LIFETIME | PART | BATCH));
@@ -254,6 +283,7 @@ impl<'a> PayloadView<'a> {
         let mut reader = Reader(payload);
         let key = reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE)?;
         let id = EncodedId::read(&mut reader)?;
+        read_reservation(&mut reader);
         match reader.0 {
             [BATCH, rest @ ..] => BatchView::read(key, Reader(rest)).map(Self::Batch),
             [tag, ..] if tag & KIND_MASK == PART => {
@@ -299,6 +329,32 @@ impl<'a> PayloadView<'a> {
                 .collect(),
             Self::Part(part) => part.id.iter().map(|&id| (id, false)).collect(),
             Self::Settle(..) => SmallVec::new(),
+        }
+    }
+
+    /// Returns the time of the item at `index` of [`Self::list_recorded_ids`], in a payload with `time`.
+    pub fn get_id_time(&self, index: usize, time: CommandTime) -> CommandTime {
+        match self {
+            Self::Batch(batch) => batch.get_step_time(index, time),
+            _ => time,
+        }
+    }
+
+    /// Returns how often the results copy the key's earlier value. The reads at the end of a batch keep no copy.
+    #[inline]
+    pub fn count_value_copies(&self) -> usize {
+        let has_copy = |command: &CommandView| {
+            command.operation.find_change().is_some_and(Change::returns_key_value)
+        };
+        match self {
+            Self::Command(command) => has_copy(command).into(),
+            Self::Batch(batch) => (batch.steps[..batch.recorded_step_count].iter())
+                .filter(|step| has_copy(&step.command))
+                .count(),
+            Self::Part(part) => {
+                part.operations.iter().any(|item| item.change.returns_key_value()).into()
+            }
+            Self::Settle(..) => 0,
         }
     }
 
@@ -375,6 +431,43 @@ pub(crate) enum Change<'a> {
 }
 
 impl Change<'_> {
+    #[inline]
+    pub fn returns_key_value(&self) -> bool {
+        match self {
+            Self::Get | Self::Put { returns_previous: true, .. } => true,
+            Self::Lifetime(operation) => matches!(
+                **operation,
+                LifetimeOperation::Put { returns_previous: true, .. }
+                    | LifetimeOperation::SetExpiry { returns_previous: true, .. }
+            ),
+            _ => false,
+        }
+    }
+
+    /// Returns the size of the value that this may give to its key.
+    pub fn get_value_size(&self) -> usize {
+        match self {
+            Self::Put { value, .. } => value.len(),
+            Self::Lifetime(operation) => match &**operation {
+                LifetimeOperation::Put { value, .. }
+                | LifetimeOperation::CreateHold { value, .. } => value.len(),
+                _ => 0,
+            },
+            _ => 0,
+        }
+    }
+
+    /// Returns the size of the receipt that this stores as its result.
+    pub fn get_receipt_size(&self) -> usize {
+        match self {
+            Self::Lifetime(operation) => match &**operation {
+                LifetimeOperation::StoreReceipt { receipt, .. } => receipt.len(),
+                _ => 0,
+            },
+            _ => 0,
+        }
+    }
+
     pub fn is_read(&self) -> bool {
         matches!(self, Self::Get | Self::Check(_))
             || matches!(self, Self::Lifetime(operation) if operation.is_read())

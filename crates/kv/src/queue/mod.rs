@@ -8,6 +8,7 @@
 
 mod bounds;
 mod evaluator;
+mod sizes;
 mod view;
 mod votes;
 
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,6 +27,7 @@ use crate::{
     Attempt, AttemptOutcome, CommandTime, EncodedKeys, ReadResult, WriteResult, prefetch_value,
 };
 pub use evaluator::{EntryEvaluation, QueueEvaluator};
+pub(crate) use sizes::EntrySizes;
 pub use view::{QueueView, ViewEntry, ViewPosition};
 pub use votes::{AttemptKnowledge, AttemptStatus, Vote};
 
@@ -80,21 +82,36 @@ pub(crate) struct QueuedId {
 
 /// A command in the queue of its key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedEntry")]
 pub struct QueueEntry {
     pub(crate) outcome: Option<AttemptOutcome>,
     /// One for each item of [`PayloadView::list_recorded_ids`].
     pub(crate) ids: SmallVec<[QueuedId; 1]>,
     /// It is the entry's only allocation, which the store and the view share.
-    #[serde(serialize_with = "serialize_payload", deserialize_with = "deserialize_payload")]
+    #[serde(serialize_with = "serialize_payload")]
     pub(crate) payload: Arc<[u8]>,
+    #[serde(skip)]
+    pub(crate) sizes: EntrySizes,
+}
+
+/// The serialized fields of a [`QueueEntry`].
+#[derive(Deserialize)]
+struct EncodedEntry {
+    outcome: Option<AttemptOutcome>,
+    ids: SmallVec<[QueuedId; 1]>,
+    payload: Bytes,
+}
+
+impl From<EncodedEntry> for QueueEntry {
+    fn from(EncodedEntry { outcome, ids, payload }: EncodedEntry) -> Self {
+        let sizes =
+            PayloadView::decode(&payload).map(|view| EntrySizes::from_payload(&view, &payload));
+        Self { outcome, ids, payload: payload[..].into(), sizes: sizes.unwrap_or_default() }
+    }
 }
 
 fn serialize_payload<S: Serializer>(payload: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(payload)
-}
-
-fn deserialize_payload<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
-    Bytes::deserialize(deserializer).map(|payload| payload[..].into())
 }
 
 /// What a replica needs to send the vote and the results of a part.
@@ -220,12 +237,14 @@ pub enum QueueEvent {
         /// The state of the key, if the queue was empty.
         initial_state: Option<ReadResult>,
     },
-    /// A part was at or below the key's timestamp. It has no effect, and votes void.
+    /// A part was at or below the key's timestamp, or has reserved too little. It has no effect, and votes void.
     Rejected {
         /// The part.
         header: PartHeader,
         /// The attempt that a retry must exceed.
         key_timestamp: Attempt,
+        /// The size that a retry must reserve, if the part has reserved less.
+        required_bytes: Option<usize>,
     },
     /// These queued parts have got their outcomes.
     OutcomesLogged(AttemptOutcomes),

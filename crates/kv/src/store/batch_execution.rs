@@ -15,6 +15,12 @@ impl Store {
         let execute_step = |index: usize| {
             let command = &batch.steps[index].command;
             Some(match &command.operation {
+                OperationView::Change(Change::Get) if index >= batch.recorded_step_count => {
+                    // It shares a large value with the store, because no reservation covers a copy.
+                    let state = self.get(command.key);
+                    let result = describe_state(WriteStatus::Applied, (&state).into());
+                    WriteResult { previous_value: state.value, ..result }
+                }
                 OperationView::Change(read) if index >= batch.recorded_step_count => {
                     let state = self.keys.find_state(command.key);
                     evaluate_change(read, state, 0, &mut ValueBuffer::default()).0

@@ -21,7 +21,7 @@ use super::table::{StoreTable, section_tags};
 use crate::codec::{Reader, Writer};
 use crate::packed_map::{Entry, KeyBuffer, PackedMap, Page};
 use crate::payload::PayloadView;
-use crate::queue::IdState;
+use crate::queue::{EntrySizes, IdState};
 use crate::{
     Attempt, AttemptOutcome, EncodedKeys, EntryNumber, InlineKey, MAX_KEY_SIZE, QueueEntry,
     RestoredRecord, RetainedOutcome,
@@ -38,6 +38,10 @@ pub(super) trait TableValue: Clone + Serialize + DeserializeOwned + Send + Sync 
     /// Returns the size of its contents.
     fn get_size(&self) -> usize;
 
+    fn get_entry_sizes(&self) -> EntrySizes {
+        EntrySizes::default()
+    }
+
     fn is_valid(&self) -> bool;
 }
 
@@ -51,7 +55,11 @@ impl TableValue for QueueEntry {
         });
         self.payload.len()
             + QUEUED_ID_SIZE * self.ids.len()
-            + stored_results.map(Bytes::len).sum::<usize>()
+            + stored_results.map(Bytes::len).sum::<usize>().max(self.sizes.reserved.get_bytes())
+    }
+
+    fn get_entry_sizes(&self) -> EntrySizes {
+        self.sizes
     }
 
     fn is_valid(&self) -> bool {
@@ -99,9 +107,16 @@ impl TableValue for StoredOutcome {
 type Entries<Value> = Vec<(EntryNumber, Value)>;
 
 #[derive(Clone)]
+struct KeyEntries<Value> {
+    entries: Entries<Value>,
+    /// Over `entries`, so that no command reads them all.
+    maxima: EntrySizes,
+}
+
+#[derive(Clone)]
 pub(super) struct EntryTable<Value> {
     /// The keys with entries. A clone shares it until the next change. `None` while there is no entry.
-    keys: Option<Arc<FxHashMap<InlineKey, Entries<Value>>>>,
+    keys: Option<Arc<FxHashMap<InlineKey, KeyEntries<Value>>>>,
     /// The sum of [`measure_entries`] over the keys.
     size: u64,
 }
@@ -134,6 +149,11 @@ fn measure_entries<Value: TableValue>(key: &[u8], entries: &[(EntryNumber, Value
         .sum()
 }
 
+fn compute_maxima<Value: TableValue>(entries: &[(EntryNumber, Value)]) -> EntrySizes {
+    let sizes = entries.iter().map(|(_, value)| value.get_entry_sizes());
+    sizes.fold(EntrySizes::default(), EntrySizes::merge_maxima)
+}
+
 fn find_index<Value>(entries: &Entries<Value>, number: EntryNumber) -> Result<usize, usize> {
     match entries.last() {
         Some(&(last, _)) if last < number => Err(entries.len()),
@@ -145,11 +165,17 @@ impl<Value: TableValue> EntryTable<Value> {
     /// Returns the entries of `key`, in ascending order.
     #[inline]
     pub fn get_values(&self, key: &[u8]) -> &[(EntryNumber, Value)] {
-        self.keys.as_ref().and_then(|keys| keys.get(key)).map_or(&[], Vec::as_slice)
+        self.keys.as_ref().and_then(|keys| keys.get(key)).map_or(&[], |item| &item.entries)
+    }
+
+    /// Returns the largest sizes among the entries of `key`, if it has any.
+    #[inline]
+    pub fn find_maxima(&self, key: &[u8]) -> Option<EntrySizes> {
+        Some(self.keys.as_ref()?.get(key)?.maxima)
     }
 
     pub fn find_value(&self, key: &[u8], number: EntryNumber) -> Option<&Value> {
-        let entries = self.keys.as_ref()?.get(key)?;
+        let entries = &self.keys.as_ref()?.get(key)?.entries;
         Some(&entries[find_index(entries, number).ok()?].1)
     }
 
@@ -166,16 +192,22 @@ impl<Value: TableValue> EntryTable<Value> {
     pub fn put_value(&mut self, key: &[u8], number: EntryNumber, value: Value) {
         let (keys, entry) = (Arc::make_mut(self.keys.get_or_insert_default()), [(number, value)]);
         self.size += measure_entries(key, &entry);
-        let Some(entries) = keys.get_mut(key) else {
-            keys.insert(InlineKey::from_slice(key), entry.into());
+        let sizes = compute_maxima(&entry);
+        let Some(KeyEntries { entries, maxima }) = keys.get_mut(key) else {
+            let item = KeyEntries { entries: entry.into(), maxima: sizes };
+            keys.insert(InlineKey::from_slice(key), item);
             return;
         };
         let [entry] = entry;
         match find_index(entries, number) {
             Ok(index) => {
-                self.size -= measure_entries(key, &[std::mem::replace(&mut entries[index], entry)])
+                self.size -= measure_entries(key, &[std::mem::replace(&mut entries[index], entry)]);
+                *maxima = compute_maxima(entries);
             }
-            Err(index) => entries.insert(index, entry),
+            Err(index) => {
+                entries.insert(index, entry);
+                *maxima = maxima.merge_maxima(sizes);
+            }
         }
     }
 
@@ -186,10 +218,11 @@ impl<Value: TableValue> EntryTable<Value> {
         update: impl FnOnce(&mut Entries<Value>) -> R,
     ) -> Option<R> {
         let keys = Arc::make_mut(self.keys.as_mut()?);
-        let entries = keys.get_mut(key)?;
+        let KeyEntries { entries, maxima } = keys.get_mut(key)?;
         self.size -= measure_entries(key, entries);
         let result = update(entries);
         self.size += measure_entries(key, entries);
+        *maxima = compute_maxima(entries);
         if entries.is_empty() {
             keys.remove(key);
             self.keys.take_if(|keys| keys.is_empty());
@@ -209,8 +242,8 @@ impl<Value: TableValue> StoreTable for EntryTable<Value> {
 
     fn export_map(&self) -> PackedMap {
         let mut encoded = Vec::new();
-        for (key, entries) in self.keys.iter().flat_map(|keys| keys.iter()) {
-            encoded.extend(entries.iter().map(|(number, value)| {
+        for (key, item) in self.keys.iter().flat_map(|keys| keys.iter()) {
+            encoded.extend(item.entries.iter().map(|(number, value)| {
                 let bytes =
                     postcard::to_extend(value, Vec::new()).expect("encoding to a Vec cannot fail");
                 (encode_table_key(key, *number).to_vec(), bytes)
@@ -258,10 +291,10 @@ impl<Value: TableValue> StoreTable for EntryTable<Value> {
 
     fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
         let mut parts = vec![Self::default(); split_keys.len() + 1];
-        for (key, entries) in self.keys.iter().flat_map(|keys| keys.iter()) {
+        for (key, item) in self.keys.iter().flat_map(|keys| keys.iter()) {
             let part = &mut parts[split_keys.partition_point(|split_key| split_key[..] <= key[..])];
-            part.size += measure_entries(key, entries);
-            Arc::make_mut(part.keys.get_or_insert_default()).insert(key.clone(), entries.clone());
+            part.size += measure_entries(key, &item.entries);
+            Arc::make_mut(part.keys.get_or_insert_default()).insert(key.clone(), item.clone());
         }
         parts.into_iter()
     }

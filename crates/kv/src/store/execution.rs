@@ -49,6 +49,9 @@ impl Store {
     ) -> Result<CommandOutcome, DecodeError> {
         let decoded = PayloadView::decode(payload);
         let view = decoded.as_ref().ok_or(DecodeError::Malformed("command"))?;
+        if let Some(refusal) = self.check_reservation(view, payload, time, sink) {
+            return Ok(refusal);
+        }
         Ok(match view {
             PayloadView::Settle(key, settle) => {
                 self.execute_settle(key, settle, time.horizon_s, sink);
@@ -204,7 +207,7 @@ impl Store {
             return (!self.has_queued_id(key, &sent_id.copy_in_lowercase()))
                 .then(|| describe_state(WriteStatus::IdExpired, state));
         }
-        Some(answer_duplicate(record?.to_stored_result(), fingerprint, state))
+        Some(answer_duplicate(self.requests.find_stored_result(&slot)?, fingerprint, state))
     }
 
     /// Returns whether the ID of `command` is expired only by state that can be deleted: a fingerprint, or a horizon that
@@ -280,8 +283,14 @@ impl Store {
         if is_expired || is_removed { IdCheck::Expired } else { IdCheck::Fresh }
     }
 
+    /// Returns whether a command with `time` finds `id` expired although it has a record; see [`Self::check_request_id`].
+    pub(super) fn is_id_expired(&self, id: EncodedId, time: CommandTime) -> bool {
+        self.requests.retention.has_given_up(id, time.horizon_s)
+            || id.expiry_s < time.origin_s.unwrap_or(0)
+    }
+
     pub(super) fn get_stored_result(&self, slot: &RequestSlot) -> StoredResult {
-        self.requests.get_record(slot).expect("the slot has a record").to_stored_result()
+        self.requests.find_stored_result(slot).expect("the slot has a record")
     }
 
     pub(super) fn store_result(

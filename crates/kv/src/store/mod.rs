@@ -19,6 +19,7 @@ mod queue_execution;
 mod queue_queries;
 mod read_timestamps;
 mod request_table;
+mod reservations;
 mod retention;
 mod snapshot_queries;
 mod table;

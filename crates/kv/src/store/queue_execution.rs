@@ -12,7 +12,7 @@ use crate::evaluation::{abort_summary, evaluate_part};
 use crate::key_state::KeyState;
 use crate::packed_map::Position;
 use crate::payload::{PartView, PayloadView};
-use crate::queue::{DrainVisitor, IdState, QueuedId};
+use crate::queue::{DrainVisitor, EntrySizes, IdState, QueuedId};
 use crate::records::KeyRecord;
 use crate::request_id::EncodedId;
 use crate::transaction::PartResultWriter;
@@ -73,12 +73,23 @@ impl Store {
         if let Err(key_timestamp) =
             self.raise_timestamp(part.key, attempt, part.id.is_none(), horizon_s)
         {
-            let header = PartHeader::from_part(part).expect("the part has an attempt").copy_keys();
-            sink.push_queue_event(part.key, QueueEvent::Rejected { header, key_timestamp });
-            return Some(CommandOutcome::Rejected { key_timestamp });
+            return Some(reject_part(part, key_timestamp, None, sink));
         }
         self.progress.admitted_timestamp = self.progress.admitted_timestamp.max(Some(attempt));
         None
+    }
+
+    /// Rejects `part`, which has an attempt, as if a fence at that attempt had preceded it.
+    pub(super) fn reject_unreserved_part(
+        &mut self,
+        part: &PartView,
+        required_bytes: usize,
+        horizon_s: u32,
+        sink: &mut dyn ApplySink,
+    ) -> CommandOutcome {
+        let attempt = part.attempt.expect("the part has an attempt");
+        let higher = self.raise_timestamp(part.key, attempt, part.id.is_none(), horizon_s).err();
+        reject_part(part, higher.unwrap_or(attempt), Some(required_bytes), sink)
     }
 
     /// Executes a part, or a payload whose key has a queue. `bytes` is its encoding.
@@ -100,6 +111,7 @@ impl Store {
             outcome: None,
             ids: self.check_queued_ids(payload, time),
             payload: bytes.into(),
+            sizes: EntrySizes::from_payload(payload, bytes),
         };
         let last_number = self.queues.find_last_number(key);
         let next_number = last_number.map(|last| EntryNumber { offset: last.offset + 1, ..last });
@@ -128,10 +140,7 @@ impl Store {
     ) -> SmallVec<[QueuedId; 1]> {
         let key = payload.get_key();
         let check_id = |(index, (id, is_resolve))| {
-            let time = match payload {
-                PayloadView::Batch(batch) => batch.get_step_time(index, time),
-                _ => time,
-            };
+            let time = payload.get_id_time(index, time);
             let slot = self.requests.find_slot_in_any_case(id, key);
             let state = match self.check_request_id(&slot, id, key, is_resolve, time) {
                 IdCheck::Fresh => IdState::Fresh,
@@ -257,6 +266,17 @@ impl Store {
             sink.push_queue_event(key, QueueEvent::Drained(drained));
         }
     }
+}
+
+fn reject_part(
+    part: &PartView,
+    key_timestamp: Attempt,
+    required_bytes: Option<usize>,
+    sink: &mut dyn ApplySink,
+) -> CommandOutcome {
+    let header = PartHeader::from_part(part).expect("the part has an attempt").copy_keys();
+    sink.push_queue_event(part.key, QueueEvent::Rejected { header, key_timestamp, required_bytes });
+    CommandOutcome::Rejected { key_timestamp }
 }
 
 /// Writes the request records and the retained outcomes of a drain.

@@ -87,7 +87,7 @@ impl Store {
         self.progress
     }
 
-    /// Returns the size of the queues and retained outcomes, in constant time. It is a part of `stored_bytes`.
+    /// Returns the size of the queues with their reservations, and of the retained outcomes, in constant time. It is a part of `stored_bytes`.
     pub fn get_unsettled_bytes(&self) -> u64 {
         self.queues.get_size() + self.retained.get_size()
     }

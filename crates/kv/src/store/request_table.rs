@@ -15,8 +15,10 @@ use super::retention::Retention;
 use super::table::{StoreTable, hash_entry, section_tags};
 use crate::codec::{Reader, Scratch};
 use crate::packed_map::{BufferedMap, BufferedPosition, Entry, KeyBuffer, PackedMap, Page};
+use crate::queue::StoredResult;
 use crate::records::RequestRecord;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY, find_case_variants};
+use crate::reservation::MAX_UNRESERVED_BYTES;
 use crate::{MAX_KEY_SIZE, RestoredRecord};
 
 /// The most records with a longer lifetime than the default that one search for a lifetime reads. A full range repeats it.
@@ -47,12 +49,15 @@ struct Summary {
     permanent: PermanentRequestStats,
     /// Whether a record may have a UUID with upper-case letters. Without one, a lower-case ID takes one lookup.
     has_uppercase_uuids: bool,
+    /// Whether a record may need a reservation. Without one, the check of a reservation takes no lookup.
+    has_large_records: bool,
 }
 
 impl Summary {
     #[inline]
     fn count_record(&mut self, id: EncodedId, entry: Entry) {
         self.has_uppercase_uuids |= id.has_uppercase_uuid();
+        self.has_large_records |= entry.value.len() > MAX_UNRESERVED_BYTES;
         if id.expiry_s == NO_EXPIRY {
             self.permanent.record_count += 1;
             self.permanent.record_bytes += measure_record(entry);
@@ -136,6 +141,16 @@ impl RequestTable {
 
     pub fn get_record(&self, slot: &RequestSlot) -> Option<RequestRecord<'_>> {
         self.map.get_value(slot.position).map(RequestRecord::decode_stored)
+    }
+
+    /// Returns the content of the record in `slot`. A large value shares its bytes with the table.
+    pub fn find_stored_result(&self, slot: &RequestSlot) -> Option<StoredResult> {
+        let share_value = |value: &[u8]| self.map.share_bytes(slot.position, value);
+        Some(self.get_record(slot)?.to_stored_result(share_value))
+    }
+
+    pub fn has_large_records(&self) -> bool {
+        self.summary.has_large_records
     }
 
     /// Returns whether every command that has yet to execute finds `id` expired.

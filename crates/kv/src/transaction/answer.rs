@@ -84,13 +84,18 @@ pub struct TransactionResult {
 
 impl TransactionResult {
     /// Converts the `result` of a resolve, if that is the record of a transaction. It has the status of the whole
-    /// transaction, and the exact results of the operations on the resolved key only.
+    /// transaction, and the exact results of the operations on the resolved key only, within [`MAX_TRANSACTION_RESULT_BYTES`].
     pub fn from_resolved_part(result: &WriteResult) -> Option<Self> {
         let results = result.decode_operation_results()?;
-        Some(Self {
+        let mut resolved = Self {
             status: TransactionStatus::from_part_status(result.status),
             operations: results.into_iter().map(OperationResult::Exact).collect(),
-        })
+        };
+        // The record has a repeated value only once.
+        if resolved.get_size() > MAX_TRANSACTION_RESULT_BYTES {
+            resolved.remove_values();
+        }
+        Some(resolved)
     }
 
     /// Iterates over the index and the status of each operation that is reported to have failed. An operation that is not

@@ -4,6 +4,7 @@ mod examples;
 mod joint_queues;
 mod lifetimes;
 mod replica;
+mod reservations;
 mod serial;
 mod simulation;
 mod snapshots;

@@ -4,6 +4,7 @@
 //! responses only after the flush, so it cannot limit them.
 
 use epochkv_consensus::NodeId;
+use epochkv_kv::Attempt;
 use rustc_hash::FxHashMap;
 
 use crate::Settings;
@@ -19,6 +20,10 @@ pub(crate) enum Recipient {
 pub(crate) struct ResponseBudget {
     total_bytes: usize,
     recipient_bytes: FxHashMap<Recipient, usize>,
+    /// The size of the results in the reports of parts.
+    report_bytes: usize,
+    /// The attempt of the last of those reports.
+    reported_attempt: Option<Attempt>,
 }
 
 impl ResponseBudget {
@@ -33,9 +38,26 @@ impl ResponseBudget {
         *self.recipient_bytes.entry(recipient).or_default() += size;
     }
 
+    /// Counts a report of `size` about `attempt`, unless this flush has no room for it. The limit applies between
+    /// attempts, or a large one might never pass.
+    pub fn admit_report(
+        &mut self,
+        attempt: Attempt,
+        size: usize,
+        has_link_room: impl FnOnce() -> bool,
+        settings: &Settings,
+    ) -> bool {
+        let is_admitted = self.reported_attempt == Some(attempt)
+            || (self.report_bytes < settings.get_buffer_budget_bytes() / 2 && has_link_room());
+        if is_admitted {
+            (self.report_bytes, self.reported_attempt) = (self.report_bytes + size, Some(attempt));
+        }
+        is_admitted
+    }
+
     /// Starts the next flush.
     pub fn reset(&mut self) {
-        if self.total_bytes > 0 {
+        if self.total_bytes + self.report_bytes > 0 {
             *self = Self::default();
         }
     }
@@ -44,6 +66,19 @@ impl ResponseBudget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reports_of_one_flush_end_with_the_attempt_that_fills_their_budget() {
+        let (settings, mut budget) = (Settings::default(), ResponseBudget::default());
+        let create_attempt = |counter| Attempt { counter, ..Attempt::decode(&[0; 24]) };
+        let size = settings.get_buffer_budget_bytes() / 4;
+        let results = [1, 2, 2, 1, 3]
+            .map(|counter| budget.admit_report(create_attempt(counter), size, || true, &settings));
+        assert_eq!(results, [true, true, true, false, false]);
+        budget.reset();
+        assert!(!budget.admit_report(create_attempt(3), size, || false, &settings));
+        assert!(budget.admit_report(create_attempt(3), size, || true, &settings));
+    }
 
     #[test]
     fn greedy_client_leaves_half_to_the_next() {

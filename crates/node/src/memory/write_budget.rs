@@ -4,7 +4,7 @@
 
 use epochkv_kv::{
     Batch, Command, Condition, LifetimeOperation, MAX_BATCH_RESULT_BYTES, MAX_VALUE_SIZE,
-    Operation, Part, Store,
+    Operation, Part, Reservation, Store,
 };
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -72,6 +72,10 @@ impl WriteCharge {
         if self.is_unqueued { self.large_bytes as usize } else { 0 }
     }
 
+    pub fn get_large_bytes(self) -> u32 {
+        self.large_bytes
+    }
+
     /// Returns the charge of a write that stores no more than its own `size`.
     pub fn from_size(size: usize) -> Self {
         Self::new(size, None)
@@ -97,70 +101,47 @@ impl WriteBudget {
         self.log_bytes = log_bytes;
     }
 
-    /// Returns the charge of `command`, with the previous value that its request record would keep.
+    /// Returns the charge of `command`, with the `reservation` for what its request record would keep.
     /// With `tracks_keys`, [`Self::frees_memory`] sees the write for as long as it is charged.
-    pub fn compute_charge<'a>(
+    pub fn compute_charge(
         &self,
         command: &Command,
-        find_store: impl FnOnce() -> Option<&'a Store>,
+        reservation: Reservation,
         tracks_keys: bool,
     ) -> WriteCharge {
-        if !command.operation.returns_value() {
-            return WriteCharge::new(
-                command.get_size(),
-                tracks_keys.then(|| hash_key(&command.key)),
-            );
-        }
-        let tracked_key = is_conditional_swap(&command.operation).then(|| hash_key(&command.key));
-        let previous_size = self.get_previous_size(&command.key, tracked_key, find_store);
-        WriteCharge::with_stored_values(command.get_size(), previous_size, tracked_key)
+        let is_swap = is_conditional_swap(&command.operation);
+        let is_tracked = is_swap || (tracks_keys && !command.operation.returns_value());
+        let tracked_key = is_tracked.then(|| hash_key(&command.key));
+        let stored_size =
+            reservation.get_bytes().max(self.get_contended_size(tracked_key.filter(|_| is_swap)));
+        WriteCharge::with_stored_values(command.get_size(), stored_size, tracked_key)
     }
 
     /// Like [`Self::compute_charge`], for a batch.
-    pub fn compute_batch_charge<'a>(
-        &self,
-        batch: &Batch,
-        find_store: impl FnOnce() -> Option<&'a Store>,
-    ) -> WriteCharge {
-        let value_count @ 1.. = batch.count_stored_values() else {
-            return WriteCharge::from_size(batch.get_size());
-        };
+    pub fn compute_batch_charge(&self, batch: &Batch, reservation: Reservation) -> WriteCharge {
         let operations = batch.steps.iter().map(|step| &step.operation);
         let tracked_key = operations.clone().any(is_conditional_swap).then(|| hash_key(&batch.key));
-        let previous_size = self.get_previous_size(&batch.key, tracked_key, find_store);
         let earlier_operations = operations.take(batch.steps.len() - 1);
-        let value_size =
-            earlier_operations.map(Operation::get_size).fold(previous_size, usize::max);
-        let stored_size = MAX_BATCH_RESULT_BYTES.min(value_count * value_size);
+        let value_size = earlier_operations
+            .map(Operation::get_size)
+            .fold(self.get_contended_size(tracked_key), usize::max);
+        let stored_size = MAX_BATCH_RESULT_BYTES.min(batch.count_stored_values() * value_size);
+        let stored_size = stored_size.max(reservation.get_bytes());
         WriteCharge::with_stored_values(batch.get_size(), stored_size, tracked_key)
     }
 
     /// Like [`Self::compute_charge`], for a part. Its result has the key's value and each value that it puts at most once.
-    pub fn compute_part_charge<'a>(
-        &self,
-        part: &Part,
-        find_store: impl FnOnce() -> Option<&'a Store>,
-    ) -> WriteCharge {
-        let returns_value = part.operations.iter().any(|item| item.operation.returns_value());
-        if part.is_read_part() || !returns_value {
-            return WriteCharge::from_size(part.get_size());
-        }
-        let previous_size = self.get_previous_size(&part.key, None, find_store);
-        WriteCharge::with_stored_values(part.get_size(), previous_size + part.get_size(), None)
+    pub fn compute_part_charge(part: &Part, reservation: Reservation) -> WriteCharge {
+        let stores_values = !part.is_read_part()
+            && part.operations.iter().any(|item| item.operation.returns_value());
+        let own_size = if stores_values { part.get_size() } else { 0 };
+        WriteCharge::with_stored_values(part.get_size(), reservation.get_bytes() + own_size, None)
     }
 
-    fn get_previous_size<'a>(
-        &self,
-        key: &[u8],
-        tracked_key: Option<u32>,
-        find_store: impl FnOnce() -> Option<&'a Store>,
-    ) -> usize {
-        match tracked_key.is_some_and(|key| self.tracked_keys.contains_key(&key)) {
-            true => MAX_VALUE_SIZE,
-            false => {
-                find_store().and_then(|store| store.get(key).value).map_or(0, |value| value.len())
-            }
-        }
+    /// Returns the size of the value that a conditional swap on `tracked_key` may find, because of another in flight.
+    fn get_contended_size(&self, tracked_key: Option<u32>) -> usize {
+        let is_contended = tracked_key.is_some_and(|key| self.tracked_keys.contains_key(&key));
+        if is_contended { MAX_VALUE_SIZE } else { 0 }
     }
 
     /// Returns whether `command` is a delete that frees more than it stores, also if each of `member_count` nodes admits
@@ -263,7 +244,9 @@ mod tests {
     fn count_admitted(command: &Command, store: &Store) -> usize {
         let (settings, mut budget) = (Settings::default(), WriteBudget::default());
         let admit = |_: &usize| {
-            let charge = budget.compute_charge(command, || Some(store), false);
+            let request = crate::Request::Write(command.clone());
+            let reservation = crate::memory::estimate_reservation(&request, || Some(store));
+            let charge = budget.compute_charge(command, reservation, false);
             let has_room = budget.has_room(charge, 0, &settings);
             budget.add_charge(charge);
             has_room
@@ -287,7 +270,7 @@ mod tests {
         let command = delete(Condition::Always);
         assert!(!budget.frees_memory(&command, &create_store(10), 5));
         assert!(!budget.frees_memory(&delete(Condition::VersionEquals(7)), &store, 5));
-        let charge = budget.compute_charge(&command, || Some(&store), true);
+        let charge = budget.compute_charge(&command, Reservation::EMPTY, true);
         budget.add_charge(charge);
         assert!(!budget.frees_memory(&command, &store, 5));
         budget.remove_charge(charge);
@@ -296,12 +279,12 @@ mod tests {
 
     #[test]
     fn contending_conditional_puts_leave_room_for_a_large_write() {
-        let (store, lock) = (create_store(10), create_put(1, Condition::Absent, true));
+        let lock = create_put(1, Condition::Absent, true);
         for max_data_bytes in [0, Settings::default().max_data_bytes] {
             let settings = Settings { max_data_bytes, ..Settings::default() };
             let mut budget = WriteBudget::default();
             for _ in 0..1_000 {
-                let charge = budget.compute_charge(&lock, || Some(&store), false);
+                let charge = budget.compute_charge(&lock, Reservation::EMPTY, false);
                 if budget.has_room(charge, 0, &settings) {
                     budget.add_charge(charge);
                 }

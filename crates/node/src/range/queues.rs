@@ -15,6 +15,8 @@ use crate::format::Transition;
 use crate::state_events::{StateEvents, UnsettledKey, ViewEvent, ViewInput};
 use crate::state_machine::{SETTLE_REQUEST_NUMBER, encode_settle};
 
+/// The size of a range's queues and retained outcomes from which its keys with queues refuse commands.
+const MAX_UNSETTLED_BYTES: u64 = 64 << 20;
 /// The size of a range's timestamps of absent keys from which it refuses to read further ones. Half of it causes a closing.
 const MAX_READ_TIMESTAMP_BYTES: u64 = 8 << 20;
 /// The size of those timestamps that causes a closing once the epoch is [`READ_TIMESTAMP_EPOCH_US`] old.
@@ -85,11 +87,21 @@ impl Range {
     /// Refuses a command that would join a stalled queue of `key`, or any queue of a range that has reached its limit.
     pub fn check_queue(&self, key: &[u8]) -> Result<(), Refusal> {
         self.check_stall(key)?;
-        let find_queue_end = || self.data.durable.state.find_store()?.find_queue_end(key);
-        if self.data.queues.is_full && find_queue_end().is_some() {
+        if self.data.queues.is_full && self.has_queue(key) {
             return Err(Refusal::Overloaded);
         }
         Ok(())
+    }
+
+    pub fn has_queue(&self, key: &[u8]) -> bool {
+        let store = self.data.durable.state.find_store();
+        store.is_some_and(|store| store.find_queue_end(key).is_some())
+    }
+
+    /// Returns the present value of [`QueueState::is_full`], which follows only at each tick.
+    pub fn has_full_queues(&self) -> bool {
+        let store = self.data.durable.state.find_store();
+        store.is_some_and(|store| store.get_unsettled_bytes() >= MAX_UNSETTLED_BYTES)
     }
 
     /// Refuses a read part that may add to the timestamps of absent keys, while those have reached their limit.

@@ -16,6 +16,7 @@ use std::collections::VecDeque;
 
 use epochkv_consensus::{BootId, NodeId, RangeId};
 use epochkv_control::ConfigCommand;
+use epochkv_kv::Reservation;
 use smallvec::SmallVec;
 
 use self::configuration_entries::ConfigurationEntries;
@@ -27,7 +28,7 @@ pub(crate) use self::version_check::VersionCheck;
 use crate::admission::{Admission, Cycle, Intake, PendingLoad};
 use crate::context::NodeContext;
 use crate::format::RelayPath;
-use crate::memory::{Recipient, ResponseBudget, WriteCharge};
+use crate::memory::{PartRequirements, Recipient, ResponseBudget, WriteCharge};
 use crate::{Request, Response};
 
 /// Who waits for the answer.
@@ -89,6 +90,8 @@ struct PendingRequest {
     caller: Caller,
     location: Location,
     charge: WriteCharge,
+    /// That of the latest attempt, or what an attempt has lacked. It never falls.
+    reservation: Reservation,
     arrived_at_us: u64,
     /// This machine's wall clock at `arrived_at_us`.
     arrived_at_wall_ms: u64,
@@ -112,6 +115,7 @@ pub(crate) struct RequestRouter {
     admission: Admission,
     redirecting_peers: RedirectingPeers,
     response_budget: ResponseBudget,
+    part_requirements: PartRequirements,
     /// The requests in [`Location::Queued`].
     queued: VecDeque<u64>,
     configuration_entries: ConfigurationEntries,

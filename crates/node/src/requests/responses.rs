@@ -42,6 +42,11 @@ impl RequestRouter {
                 self.finish_configuration_entry(request_number, results, context);
                 return None;
             }
+            Outcome::Unreserved(required_bytes) => {
+                context.count_event("reservation_exceeded");
+                self.raise_reservation(request_number, required_bytes);
+                return None;
+            }
             Outcome::Absent => return None,
         };
         self.finish_request(request_number, response, release, context)
@@ -126,18 +131,8 @@ impl RequestRouter {
 
     /// A reply stays in its link until the peer acknowledges it, so a peer's room also depends on the links.
     pub(super) fn has_room_for(&self, recipient: Recipient, context: &NodeContext) -> bool {
-        let has_link_room = |node| {
-            let peers = context
-                .links
-                .iter_peers()
-                .filter(|&(other, peer)| other == node || !peer.is_suspected());
-            let weighted_sizes = peers.map(|(other, peer)| {
-                peer.get_buffered_bytes(Channel::Control) * (1 + usize::from(other == node))
-            });
-            weighted_sizes.sum::<usize>() <= context.get_settings().get_buffer_budget_bytes()
-        };
         match recipient {
-            Recipient::Peer(node) if !has_link_room(node) => false,
+            Recipient::Peer(node) if !has_link_room(node, context) => false,
             _ => self.response_budget.has_room(recipient, context.get_settings()),
         }
     }
@@ -166,6 +161,16 @@ impl RequestRouter {
         self.response_budget.record_response(recipient, size);
         response
     }
+}
+
+/// Returns whether the links have room for a large message to `node`.
+pub(super) fn has_link_room(node: NodeId, context: &NodeContext) -> bool {
+    let peers =
+        context.links.iter_peers().filter(|&(other, peer)| other == node || !peer.is_suspected());
+    let weighted_sizes = peers.map(|(other, peer)| {
+        peer.get_buffered_bytes(Channel::Control) * (1 + usize::from(other == node))
+    });
+    weighted_sizes.sum::<usize>() <= context.get_settings().get_buffer_budget_bytes()
 }
 
 /// A guard keeps no record of an earlier attempt, so its cancellation does not show that the batch had no effect.

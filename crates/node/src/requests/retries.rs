@@ -1,6 +1,7 @@
 //! The periodic work on the requests that have no answer yet: timeouts, and retries with the capacity that is left.
 
 use epochkv_consensus::Release;
+use epochkv_kv::Reservation;
 
 use super::routing::{get_attempt_timeout_us, range_lacks_majority};
 use super::{Caller, Location, PendingRequest, RequestRouter};
@@ -30,8 +31,24 @@ impl RequestRouter {
         self.refuse_old_requests(ranges, context);
         self.pending.release_slots();
         self.pending.shrink_capacity();
+        let timeout_us = context.get_settings().request_timeout_ms * 1000;
+        self.part_requirements.remove_old_rejections(now_us.saturating_sub(timeout_us));
         self.queued.retain(|&request_number| self.pending.find(request_number).is_some());
         self.retry_requests(tick_us, ranges, context);
+    }
+
+    /// Makes the next tick propose a request again, whose command has had no effect because it needs `required_bytes`.
+    ///
+    /// That attempt stays open: unless its execution is synced, a closing may still order it differently.
+    pub(super) fn raise_reservation(&mut self, request_number: u64, required_bytes: usize) {
+        if let Some(pending) = self.pending.find_mut(request_number)
+            && matches!(pending.location, Location::Local(_))
+            && pending.reservation.get_bytes() < required_bytes
+        {
+            pending.reservation = Reservation::from_size(required_bytes);
+            pending.location = Location::Queued;
+            self.queued.push_back(request_number);
+        }
     }
 
     /// Answers the requests that would pass their deadline before the next tick.

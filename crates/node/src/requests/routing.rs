@@ -170,6 +170,7 @@ impl RequestRouter {
             } else {
                 0
             }),
+            reservation: epochkv_kv::Reservation::EMPTY,
             first_use_s: find_first_use_s(&request, caller, context),
             request,
             caller,

@@ -1,8 +1,8 @@
 //! Refuses invalid requests and overload before anything is proposed, and submits the rest to the local replica.
 
 use epochkv_kv::{
-    Command, Operation, Part, RemovalStep, RestoredRecord, WriteStatus, get_request_expiry_s,
-    is_permanent_id,
+    Command, Operation, Part, RemovalStep, Reservation, RestoredRecord, WriteStatus,
+    get_request_expiry_s, is_permanent_id,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -12,7 +12,7 @@ use super::{Caller, Location, PendingRequest, RequestRouter};
 use crate::admission::Admission;
 use crate::context::NodeContext;
 use crate::format::VersionedContent;
-use crate::memory::Fullness;
+use crate::memory::{Fullness, WriteBudget, estimate_reservation};
 use crate::range::Range;
 use crate::state_machine::{encode_batch, encode_part, encode_write, encode_write_with_digest};
 use crate::{Refusal, Request, Response};
@@ -240,7 +240,7 @@ impl RequestRouter {
         self.check_capacity(range, command, context)
     }
 
-    /// Sets the charge of a write that `range` is about to propose. Returns whether the budget has room for it.
+    /// Sets the charge and the reservation of a write that `range` is about to propose, if there is room. Returns whether there is.
     fn charge_write(
         &self,
         pending: &mut PendingRequest,
@@ -248,24 +248,37 @@ impl RequestRouter {
         context: &NodeContext,
     ) -> bool {
         let budget = &self.pending.write_budget;
-        // Most writes must not wait for the store, which may be lent to a task.
-        let find_store = || range.data.durable.state.find_store();
-        pending.charge = match &pending.request {
+        let estimate =
+            estimate_reservation(&pending.request, || range.data.durable.state.find_store());
+        let reservation = estimate.max(pending.reservation);
+        let charge = match &pending.request {
             Request::Write(command) => budget.compute_charge(
                 command,
-                find_store,
+                reservation,
                 context.get_capacity().is_any_exhausted(),
             ),
-            Request::Batch(batch) => budget.compute_batch_charge(batch, find_store),
+            Request::Batch(batch) => budget.compute_batch_charge(batch, reservation),
             Request::Transaction(transaction) => {
-                budget.compute_part_charge(&transaction.create_only_part(), find_store)
+                WriteBudget::compute_part_charge(&transaction.create_only_part(), reservation)
             }
             _ => return true,
         };
-        let log_bytes = range.replica.get_log().get_payload_bytes();
         // A write that a switch restarts had room before, and a refusal would leave its outcome unknown.
-        pending.open_attempt_count > 0
-            || budget.has_room(pending.charge, log_bytes, context.get_settings())
+        let had_room = pending.open_attempt_count > 0
+            && (reservation == Reservation::EMPTY
+                || charge.get_large_bytes() <= pending.charge.get_large_bytes());
+        let log_bytes = range.replica.get_log().get_payload_bytes();
+        let lacks_queue_room = || {
+            let key = pending.request.find_written_key();
+            key.is_some_and(|key| range.has_queue(key) && range.has_full_queues())
+        };
+        let has_room = had_room
+            || (budget.has_room(charge, log_bytes, context.get_settings())
+                && (reservation == Reservation::EMPTY || !lacks_queue_room()));
+        if has_room {
+            (pending.charge, pending.reservation) = (charge, reservation);
+        }
+        has_room
     }
 
     /// Refuses `command` if a member has no room for what it stores.
@@ -381,33 +394,46 @@ fn compute_command_times(
     (time_s, permanent_time_s.max(first_use_s.unwrap_or(0)))
 }
 
+/// Returns `reservation`, if every node can decode it.
+fn filter_reservation(reservation: Reservation, context: &NodeContext) -> Option<Reservation> {
+    (context.get_cluster_version() >= crate::ClusterVersion::V6).then_some(reservation)
+}
+
 /// Returns the key hash and the payload of a part.
 pub(super) fn encode_part_payload(
     part: &Part,
     first_use_s: Option<u32>,
+    reservation: Reservation,
     context: &mut NodeContext,
 ) -> (u64, bytes::Bytes) {
     let has_permanent_id = !part.is_read_part() && is_permanent_id(&part.request_id);
     let (_, time_s) = compute_command_times(has_permanent_id, first_use_s, context);
-    (xxh3_64(&part.key), encode_part(part, time_s))
+    (xxh3_64(&part.key), encode_part(part, time_s, filter_reservation(reservation, context)))
 }
 
 /// Returns the key hash and the payload of a write, a batch or a transaction on one key.
 fn encode_payload(pending: &PendingRequest, context: &mut NodeContext) -> (u64, bytes::Bytes) {
     if let Request::Transaction(transaction) = &pending.request {
-        return encode_part_payload(&transaction.create_only_part(), pending.first_use_s, context);
+        return encode_part_payload(
+            &transaction.create_only_part(),
+            pending.first_use_s,
+            pending.reservation,
+            context,
+        );
     }
     let has_permanent_id =
         pending.request.has_command(|command| is_permanent_id(&command.request_id));
     let (time_s, permanent_time_s) =
         compute_command_times(has_permanent_id, pending.first_use_s, context);
+    let reservation = filter_reservation(pending.reservation, context);
     match &pending.request {
-        Request::Write(command) if context.get_cluster_version() >= crate::ClusterVersion::V5 => {
-            (xxh3_64(&command.key), encode_write_with_digest(command, permanent_time_s))
-        }
+        Request::Write(command) if context.get_cluster_version() >= crate::ClusterVersion::V5 => (
+            xxh3_64(&command.key),
+            encode_write_with_digest(command, permanent_time_s, reservation),
+        ),
         Request::Write(command) => (xxh3_64(&command.key), encode_write(command, permanent_time_s)),
         Request::Batch(batch) => {
-            (xxh3_64(&batch.key), encode_batch(batch, time_s, permanent_time_s))
+            (xxh3_64(&batch.key), encode_batch(batch, time_s, permanent_time_s, reservation))
         }
         request => panic!("{request:?} has no payload"),
     }

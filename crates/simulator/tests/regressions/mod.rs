@@ -23,6 +23,7 @@ mod moves;
 mod overlay;
 mod rebuilds;
 mod request_ids;
+mod reservations;
 mod restores;
 mod salvage;
 mod scripts;

@@ -12,11 +12,11 @@ use epochkv_kv::{
 
 use super::attempts::{AttemptState, Holder};
 use super::receivers::NodeList;
+use super::reports::send_report;
 use super::settlement::{RetainedPart, Schedule};
 use super::waiters::Waiter;
 use super::{ViewId, Views};
-use crate::context::NodeContext;
-use crate::format::{PartFact, PartId, PartNotice, PartReport, PartStatus, TransactionMessage};
+use crate::format::{PartFact, PartId, PartNotice, PartReport, PartStatus};
 use crate::transactions::NodeParts;
 
 /// The most undecided parts that one visit handles, so that a tick does not grow with the backlog of a key.
@@ -327,7 +327,7 @@ impl Views {
             return;
         }
         while let Some((position, evaluation)) = self.views[id].queue.evaluate_next_entry() {
-            self.announce_part(id, position, evaluation.as_deref(), parts.context);
+            self.announce_part(id, position, evaluation.as_deref(), parts);
         }
         self.views[id].is_changed = false;
         self.answer_waiters(id, parts);
@@ -340,7 +340,7 @@ impl Views {
         id: ViewId,
         position: ViewPosition,
         evaluation: Option<&EntryEvaluation>,
-        context: &mut NodeContext,
+        parts: &mut NodeParts,
     ) {
         let view = &mut self.views[id];
         let stage = evaluation.map_or(Some(ReportStage::Complete), |evaluation| {
@@ -355,11 +355,10 @@ impl Views {
         part.stage = stage;
         let entry = view.queue.get_entry(position);
         let (attempt, range) = (entry.number.attempt, view.range);
-        if self.receivers.contains(&self.ranges[&range].senders, attempt.origin_node, context)
+        if self.receivers.contains(&self.ranges[&range].senders, attempt.origin_node, parts.context)
             && let Some(report) = view.create_report(position, evaluation)
         {
-            context
-                .send_transaction_message(attempt.origin_node, &TransactionMessage::Report(report));
+            send_report(report, parts);
         }
         if let (Some(part), Some(vote), ReportStage::Nothing) = (
             &entry.data,
@@ -368,7 +367,7 @@ impl Views {
         ) {
             let part_index = part.index;
             let notice = PartNotice::from_vote(attempt, part_index, vote);
-            context.transaction_buffers.push_notice(&part.targets, notice);
+            parts.context.transaction_buffers.push_notice(&part.targets, notice);
             self.update_attempt(attempt, |state| state.record_vote(part_index, vote));
         }
     }
@@ -383,15 +382,15 @@ impl Views {
                 let part = self.views[id].get_part_mut(position);
                 (part.targets, part.stage) = (targets, ReportStage::Nothing);
                 let evaluation = self.views[id].queue.compute_evaluation(position);
-                self.announce_part(id, position, Some(&evaluation), parts.context);
+                self.announce_part(id, position, Some(&evaluation), parts);
             }
         }
     }
 
-    fn send_report(&mut self, range: RangeId, report: PartReport, context: &mut NodeContext) {
+    fn send_report(&mut self, range: RangeId, report: PartReport, parts: &mut NodeParts) {
         let origin = report.attempt.origin_node;
-        if self.receivers.contains(&self.ranges[&range].senders, origin, context) {
-            context.send_transaction_message(origin, &TransactionMessage::Report(report));
+        if self.receivers.contains(&self.ranges[&range].senders, origin, parts.context) {
+            send_report(report, parts);
         }
     }
 
@@ -405,7 +404,7 @@ impl Views {
     ) {
         let (part, status) =
             (PartId::Key(Bytes::copy_from_slice(key)), PartStatus::Evaluated(result));
-        self.send_report(range, PartReport { attempt, part, status }, parts.context);
+        self.send_report(range, PartReport { attempt, part, status }, parts);
     }
 
     pub(super) fn announce_rejection(
@@ -424,7 +423,7 @@ impl Views {
             false => PartId::Index(part_index),
         };
         let status = PartStatus::Rejected { key_timestamp };
-        self.send_report(range, PartReport { attempt, part, status }, parts.context);
+        self.send_report(range, PartReport { attempt, part, status }, parts);
         let targets = self.list_targets(range, &header.other_keys, parts);
         let notice = PartNotice::from_vote(attempt, part_index, Vote::Void);
         parts.context.transaction_buffers.push_notice(&targets, notice);
