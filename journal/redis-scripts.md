@@ -10,7 +10,7 @@ further string command, so only `TIME` was added, which scripts often call.
 | Question | Choice | Rejected |
 |---|---|---|
 | Where a script runs | At the origin, with version checks | In the state machine: one round trip and no conflicts, but a slow script would stall every replica, and CPU limits are not deterministic. |
-| A conflict under `ONCE` uses up the ID | A chain of derived IDs | An abort that leaves no record: cleaner, and a resolve through gRPC would work, but it changes the queues' evaluation, snapshots and salvage. An error to the client: a contended limiter would mostly fail. |
+| A conflict under `ONCE` uses up the ID | A chain of derived IDs, [replaced at cluster version 6](script-request-records.md) | An abort that leaves no record: cleaner, and a resolve through gRPC would work, but it changes the queues' evaluation, snapshots and salvage. An error to the client: a contended limiter would mostly fail. |
 | Where the reply is stored | A new operation, `StoreReceipt`, in the request record | A key for each ID, which scans would show |
 | A script without a write under `ONCE` | It commits too | Answering from the read: a duplicate could then write. |
 | Which scripts share a round | Those with equal key sets | Overlapping sets, which merge transitively, so that one unavailable range fails unrelated scripts |

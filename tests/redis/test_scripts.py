@@ -185,12 +185,11 @@ def test_duplicates_under_once_get_the_original_reply(
     assert client.mget(keys) == ["30"] * key_count
     for request_id in id_lists[0] + id_lists[1]:
         assert "applied" in str(client.execute_command("RESOLVE", keys[-1], request_id))[:40]
-    # gRPC cannot follow the IDs of later runs, and must not report the first run's abort.
     for request_id in id_lists[1]:
         command = [os.environ["EPOCHKV"], "--json", "resolve", keys[-1], request_id]
         output = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT).stdout
         assert b"aborted" not in output
-        assert b"applied" in output or b"ran again" in output
+        assert b"applied" in output
 
 
 def test_once_stores_a_reply_without_a_write(port: int, prefix: str) -> None:

@@ -141,7 +141,7 @@ pub fn encode_outcome(mut response: Response, generated_id: Bytes, node: &NodeHa
             "request_id is that of a Redis script that ran again after a conflict; send RESOLVE through the Redis protocol".into(),
         )
         .into(),
-        Response::Write(result) => Reply::from(result).into(),
+        Response::Write(result) => Reply::from(result.into_resolution()).into(),
         Response::Transaction(result) => Reply::Transaction(result).into(),
         Response::Hold(result) => Reply::Hold(*result).into(),
         Response::Scan(page) => Reply::Scan(page).into(),

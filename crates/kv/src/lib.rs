@@ -34,7 +34,7 @@ pub use command::*;
 pub use expired_ids::ExpiredIdSet;
 pub use lifetime::{
     Deadline, Expiry, ExpiryCondition, Hold, HoldAction, HoldEnd, HoldLeg, HoldRequest, HoldResult,
-    Lifetime, LifetimeOperation, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT, RECEIPT_PREFIX, TimeBounds,
+    Lifetime, LifetimeOperation, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT, ReceiptKind, TimeBounds,
 };
 pub use packed_map::prefetch_value;
 pub use payload::{

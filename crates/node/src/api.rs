@@ -49,7 +49,7 @@ pub enum Request {
     /// With a set of keys, the release or the read of a hold with a leg outside that set is refused. Only the node can
     /// check that, because the request does not name the legs.
     Hold(Box<HoldRequest>, Option<Box<epochkv_consensus::KeySet>>),
-    /// Reads the request record of a transaction on one of its keys. Only a node makes this request.
+    /// Reads the request record of a transaction on one of its keys. Only a node and its frontends make this request.
     FindResult(Box<ResultQuery>),
 }
 
@@ -58,12 +58,30 @@ pub enum Request {
 pub struct ResultQuery {
     /// Has the key and the request ID. It is not executed.
     pub(crate) resolve: Command,
+    /// With [`ANY_FINGERPRINT`], every record matches.
     pub(crate) fingerprint: u64,
     /// The answer if the key has no record.
     pub(crate) refusal: Refusal,
 }
 
+/// Release 0.4.0 compares it like any other fingerprint, and so answers with a mismatch.
+pub(crate) const ANY_FINGERPRINT: u64 = 0;
+
 impl ResultQuery {
+    /// Returns the search for any record of `request_id` on `key`. Unlike a resolve, it cancels nothing.
+    pub fn from_request_id(key: Bytes, request_id: Bytes) -> Self {
+        Self {
+            resolve: Command { key, request_id, operation: Operation::Resolve },
+            fingerprint: ANY_FINGERPRINT,
+            refusal: Refusal::Invalid("the request ID has no record".into()),
+        }
+    }
+
+    /// Returns the resolve that has the key and the request ID.
+    pub fn get_resolve(&self) -> &Command {
+        &self.resolve
+    }
+
     pub(crate) fn new(Part { key, request_id, fingerprint, .. }: Part, refusal: Refusal) -> Self {
         Self {
             resolve: Command { key, request_id, operation: Operation::Resolve },

@@ -7,7 +7,6 @@ use bytes::BytesMut;
 use epochkv_runtime::CONNECTION_ALLOWANCE;
 
 use super::reply::{Reply, Version};
-use super::scripts::derive_next_id;
 use super::task::Task;
 
 /// The size that is reserved for an unanswered read before the connection has read any value.
@@ -82,6 +81,13 @@ impl CommandQueue {
         sequence
     }
 
+    /// Moves each later deadline to `latest_deadline`.
+    pub fn limit_deadlines(&mut self, latest_deadline: Instant) {
+        for (deadline, _) in &mut self.deadlines {
+            *deadline = latest_deadline.min(*deadline);
+        }
+    }
+
     /// Returns the sequence number of the next command.
     pub fn get_end_sequence(&self) -> u64 {
         self.first_sequence + self.entries.len() as u64
@@ -109,17 +115,6 @@ impl CommandQueue {
     /// Returns the unanswered command with `sequence`.
     pub fn get_task(&self, sequence: u64) -> &Task {
         self.find_task(sequence).unwrap_or_else(|| panic!("command {sequence} is already answered"))
-    }
-
-    /// Points the `RESOLVE` with `sequence`, which has found the conflict of a script, at the ID of that script's next commit.
-    pub fn advance_resolution(&mut self, sequence: u64) {
-        let state = &mut self.entries[(sequence - self.first_sequence) as usize].state;
-        self.size -= state.get_size();
-        let State::Unanswered(Task::Write { request_id: Some(request_id), .. }) = state else {
-            panic!("command {sequence} is no RESOLVE");
-        };
-        *request_id = derive_next_id(request_id);
-        self.size += state.get_size();
     }
 
     /// Answers the command with `sequence`, and returns whether it has failed.

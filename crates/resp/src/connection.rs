@@ -2,7 +2,8 @@
 //!
 //! A connection at its limits stops reading, so TCP slows the client down. If the client does not read either, or at
 //! an [`InputDeadline`], its further commands are refused, which takes only one bit each. The connection is closed only after
-//! a framing error, at an eviction, at [`MAX_REFUSED_COUNT`], or when the client holds shared memory or is unauthenticated, and stalls.
+//! a framing error, at an eviction, at [`MAX_REFUSED_COUNT`] or [`MAX_CLIENT_ID_SIZE`], or when the client holds shared memory
+//! or is unauthenticated, and stalls.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::{BufMut, Bytes, BytesMut};
 use epochkv_frontend::read_ahead::extend_sparse_page;
 use epochkv_frontend::{ClientConnection, ConnectionActivity};
+use epochkv_kv::Command;
 use epochkv_node::{Request, Response};
 use epochkv_runtime::{
     Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, NodeHandle, REQUEST_OVERHEAD, Submitter,
@@ -31,7 +33,11 @@ use super::output::Output;
 use super::pipeline::Pipeline;
 use super::refused_commands::{RefusedCommands, may_write};
 use super::reply::Reply;
+use super::resend_guard::{CUT_OFF, ResendGuard};
+use super::scripts::{is_conflict, resolve_chain};
 use super::session::{Action, Session};
+use super::task::Task;
+use super::unresolved_ids::MAX_IDLE_SIZE;
 
 /// The size of a connection's commands and unsent replies at which it stops reading.
 const MAX_CONNECTION_SIZE: usize = 32 << 20;
@@ -45,6 +51,9 @@ const MAX_EXEC_SIZE: usize = "ONCE".len() + "COMMIT".len() + epochkv_kv::MAX_REQ
 const MAX_EXTENSION_COUNT: usize = 16;
 /// The count of discarded commands without a reply at which a connection closes. Their bits take 4 MiB.
 const MAX_REFUSED_COUNT: u64 = 32 << 20;
+/// The memory of the client's unresolved request IDs above which a connection closes, or less if the shared memory is low.
+/// That ends the order of its commands, and leaves the IDs usable.
+const MAX_CLIENT_ID_SIZE: usize = MAX_CONNECTION_SIZE / 4;
 /// The free space of the input buffer before a read.
 const READ_SIZE: usize = 8 << 10;
 /// The time that a client may stall while it holds shared memory or has not authenticated.
@@ -65,6 +74,7 @@ struct Connection<'a> {
     pipeline: Pipeline,
     input_deadline: InputDeadline,
     input_delay: InputDelay,
+    resend_guard: ResendGuard,
     input: BytesMut,
     output: Output,
     memory: &'a ClientMemory,
@@ -75,7 +85,8 @@ struct Connection<'a> {
     is_input_blocked: bool,
     /// Set when no further command is admitted. The admitted ones still get their replies.
     is_closing: bool,
-    /// Set from the shutdown until the commands in `input` are refused. They get no reply unless an earlier one fails.
+    /// Set from the shutdown, or from [`MAX_CLIENT_ID_SIZE`], until the commands in `input` are refused. They get no reply
+    /// unless an earlier one fails.
     has_input_at_shutdown: bool,
     /// The last time at which a command failed beside other commands.
     failed_at: Option<Instant>,
@@ -109,6 +120,7 @@ pub async fn serve_connection(
     let mut timer = std::pin::pin!(sleep(Duration::ZERO));
     let mut timer_deadline = None;
     let mut script_outcomes = FuturesUnordered::new();
+    let mut chain_responses = FuturesUnordered::new();
     loop {
         let now = get_time();
         connection.process_commands(now);
@@ -117,6 +129,14 @@ pub async fn serve_connection(
             (reader, writer, unread_size) = get_unread_size(reader, writer)?;
             if unread_size == 0 {
                 connection.input_delay = InputDelay::default();
+            }
+        }
+        // The last replies are not sent yet, so unread input is no further pipeline.
+        if connection.resend_guard.has_open_pipeline() && connection.has_answered_input() {
+            let unread_size;
+            (reader, writer, unread_size) = get_unread_size(reader, writer)?;
+            if unread_size == 0 {
+                connection.resend_guard.record_answered_input();
             }
         }
         if connection.is_idle() {
@@ -161,8 +181,13 @@ pub async fn serve_connection(
             }
             mut responses = receiver.receive(), if needs_response || connection.pipeline.has_background_request() => {
                 connection.extend_sparse_pages(&mut responses).await;
+                for (tag, resolve) in connection.take_conflicts(&mut responses) {
+                    let response = resolve_chain(&listener_state.context.node, memory, resolve);
+                    chain_responses.push(response.map(move |response| (tag, response)));
+                }
                 connection.handle_responses(responses);
             }
+            Some(response) = chain_responses.next(), if !chain_responses.is_empty() => connection.handle_responses(vec![response]),
             Some(first) = script_outcomes.next(), if !script_outcomes.is_empty() => {
                 let others = std::iter::from_fn(|| script_outcomes.next().now_or_never().flatten());
                 for (tag, outcome) in std::iter::once(first).chain(others) {
@@ -188,7 +213,7 @@ pub async fn serve_connection(
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
             () = async { sleep(STALL_TIMEOUT).await }, if has_stall_timeout => {
-                // An idle client only holds unresolved IDs, which are resolved in the background.
+                // An idle client only holds unresolved IDs, which have their own bounds.
                 if !(connection.session.is_authenticated() && connection.is_between_commands() && !needs_write)
                     || connection.session.get_size() > CONNECTION_ALLOWANCE / 2
                 {
@@ -255,6 +280,7 @@ impl<'a> Connection<'a> {
             ),
             input_deadline: InputDeadline::default(),
             input_delay: InputDelay::default(),
+            resend_guard: ResendGuard::default(),
             input: BytesMut::new(),
             output: Output::default(),
             memory,
@@ -297,10 +323,13 @@ impl<'a> Connection<'a> {
     }
 
     fn find_deadline(&self, now: Instant) -> Option<Instant> {
+        let cutoff_time =
+            self.resend_guard.find_cutoff_time(self.listener_state.context.request_timeout);
         self.pipeline
             .find_deadline(now)
             .into_iter()
             .chain(self.input_deadline.find_deadline())
+            .chain(cutoff_time.filter(|_| self.is_input_blocked))
             .min()
     }
 
@@ -310,6 +339,9 @@ impl<'a> Connection<'a> {
         if self.pipeline.take_has_failure() {
             self.failed_at = Some(now);
             self.input_delay.record_failure();
+        }
+        if !self.is_closing && self.has_excess_client_ids() {
+            (self.is_closing, self.has_input_at_shutdown) = (true, true);
         }
         // A client resends the commands without a reply, and they would precede its repetition of the failed one.
         if self.has_input_at_shutdown && self.failed_at.is_some() {
@@ -325,12 +357,17 @@ impl<'a> Connection<'a> {
             // Other threads change the result, and a second call could admit a command ahead of the refused ones.
             let has_capacity = self.has_capacity();
             if has_capacity && let Some(is_write) = self.refused_commands.pop_command() {
-                let cause = "the connection has too many unanswered commands or unread replies";
+                let cause = match self.resend_guard.is_cut_off() {
+                    true => CUT_OFF,
+                    false => "the connection has too many unanswered commands or unread replies",
+                };
                 self.pipeline
                     .push_reply(Reply::from_refusal(is_write, cause), self.session.get_version());
                 continue;
             }
             if self.is_closing || !has_capacity {
+                self.resend_guard
+                    .record_waiting_command(now, self.listener_state.context.request_timeout);
                 if self.is_discarding_input() {
                     self.refuse_input();
                 }
@@ -361,24 +398,52 @@ impl<'a> Connection<'a> {
         };
         let version = self.session.get_version();
         self.is_closing = matches!(action, Action::Close(_));
+        if self.session.resends_pipelines() {
+            self.resend_guard.record_command(now, self.listener_state.context.request_timeout);
+        }
         match action {
-            Action::Submit(task) => {
-                if task.is_write() && !task.has_client_id() {
-                    self.input_deadline.record_write_without_id();
-                }
-                match self.input_delay.find_arrival_time() {
-                    Some(arrival_time) => {
-                        // The replies up to the write may have left, while the client awaits the others.
-                        if self.input_deadline.has_write_without_id() {
-                            self.pipeline.advance_deadlines();
-                        }
-                        self.pipeline.push_delayed_task(task, version, arrival_time, now);
-                    }
-                    None => self.pipeline.push_task(task, version, now),
-                }
-            }
+            Action::Submit(task) => self.admit_task(task, now),
             Action::Reply(reply) | Action::Close(reply) => self.pipeline.push_reply(reply, version),
         }
+    }
+
+    fn admit_task(&mut self, task: Task, now: Instant) {
+        let version = self.session.get_version();
+        if task.is_write() && !task.has_client_id() {
+            self.input_deadline.record_write_without_id();
+            if let Some(start_time) = self.resend_guard.record_write_without_id() {
+                self.pipeline.limit_arrival_times(start_time);
+            }
+        }
+        self.resend_guard.record_waiting_command(now, self.listener_state.context.request_timeout);
+        if self.resend_guard.is_cut_off() {
+            return self
+                .pipeline
+                .push_reply(Reply::from_refusal(task.is_write(), CUT_OFF), version);
+        }
+        match self.resend_guard.find_arrival_time().or(self.input_delay.find_arrival_time()) {
+            Some(arrival_time) => {
+                // The replies up to the write may have left, while the client awaits the others.
+                if self.input_deadline.has_write_without_id() {
+                    self.pipeline.advance_deadlines();
+                }
+                self.pipeline.push_delayed_task(task, version, arrival_time, now);
+            }
+            None => self.pipeline.push_task(task, version, now),
+        }
+    }
+
+    fn has_excess_client_ids(&self) -> bool {
+        let size = self.pipeline.get_client_id_size();
+        size > MAX_IDLE_SIZE && size > MAX_CLIENT_ID_SIZE.min(self.memory.get_room_bytes())
+    }
+
+    /// Returns whether the reply of every received command is encoded.
+    fn has_answered_input(&self) -> bool {
+        self.pipeline.get_commands().get_count() == 0
+            && self.refused_commands.get_count() == 0
+            && self.input.is_empty()
+            && !self.decoder.has_partial_command()
     }
 
     /// Returns whether the socket has taken the reply of every received command.
@@ -388,7 +453,8 @@ impl<'a> Connection<'a> {
 
     /// Returns whether the connection reads even if it has no capacity.
     fn is_discarding_input(&self) -> bool {
-        (self.is_refusing || self.input_deadline.is_overdue()) && !self.is_closing
+        (self.is_refusing || self.input_deadline.is_overdue() || self.resend_guard.is_cut_off())
+            && !self.is_closing
     }
 
     /// Discards the buffered commands, and counts them.
@@ -480,6 +546,16 @@ impl<'a> Connection<'a> {
             Some(timeout(deadline.saturating_duration_since(get_time()) / 2, extension))
         });
         futures::future::join_all(extensions.take(MAX_EXTENSION_COUNT).collect::<Vec<_>>()).await;
+    }
+
+    /// Removes the `responses` in which a resolve has found the conflict of a script. Returns those resolves with their tags.
+    fn take_conflicts(&self, responses: &mut Vec<(u64, Response)>) -> Vec<(u64, Command)> {
+        let mut resolves = Vec::new();
+        responses.retain(|&(tag, ref response)| {
+            let resolve = is_conflict(response).then(|| self.pipeline.find_resolve(tag)).flatten();
+            resolve.map(|resolve| resolves.push((tag, resolve))).is_none()
+        });
+        resolves
     }
 
     /// Returns the size up to which the commands and their replies have room.

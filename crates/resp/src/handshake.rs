@@ -62,6 +62,8 @@ pub struct ClientState {
     expects_other_cluster: bool,
     /// The database of the latest `SELECT` that a Redis with its defaults would have accepted. Only 0 has keys.
     pub database_index: i64,
+    /// Whether the client has named its library as go-redis; see [`crate::resend_guard`].
+    pub resends_pipelines: bool,
 }
 
 type CommandResult = Result<Reply, CommandError>;
@@ -78,6 +80,7 @@ impl ClientState {
             cluster_id,
             expects_other_cluster: false,
             database_index: 0,
+            resends_pipelines: false,
         }
     }
 
@@ -222,8 +225,12 @@ impl ClientState {
             ("id", []) => Ok(Reply::Integer(self.id)),
             ("getname", []) => Ok(Reply::from_value(self.name.clone())),
             ("setname", [name]) => self.set_name(name).map(|()| Reply::OK),
-            // The library's name and version are only for `CLIENT LIST`, which is not supported.
-            ("setinfo", [_, _]) => Ok(Reply::OK),
+            ("setinfo", [attribute, value]) => {
+                if attribute.eq_ignore_ascii_case(b"lib-name") {
+                    self.resends_pipelines = value.starts_with(b"go-redis");
+                }
+                Ok(Reply::OK)
+            }
             ("info", []) => Ok(Reply::Verbatim(format!(
                 "id={} name={} db=0 resp={}\n",
                 self.id,

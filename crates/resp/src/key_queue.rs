@@ -36,6 +36,8 @@ pub struct Submission {
     pub command_count: usize,
     /// The ID whose resolution stops it from executing.
     pub cancellation_id: Option<Bytes>,
+    /// Whether the client has chosen `cancellation_id`.
+    pub has_client_id: bool,
     /// Its count of steps, including a guard; 0 unless it is a batch.
     step_count: usize,
 }
@@ -104,7 +106,9 @@ impl KeyQueue {
                 _ => None,
             };
             let command_count = tasks.take_while(|task| !task.is_write()).count().max(1);
-            self.submission = Some(Submission { command_count, cancellation_id, step_count: 0 });
+            let has_client_id = first_task.has_client_id();
+            self.submission =
+                Some(Submission { command_count, cancellation_id, has_client_id, step_count: 0 });
             return request;
         }
         let guard = first_task.has_client_id().then(|| BatchStep {
@@ -116,6 +120,7 @@ impl KeyQueue {
         self.submission = Some(Submission {
             command_count: steps.len() - guard_count,
             cancellation_id: Some(steps[0].request_id.clone()),
+            has_client_id: false,
             step_count: steps.len(),
         });
         Request::Batch(Batch { key: key.clone(), steps })
@@ -133,10 +138,6 @@ impl KeyQueue {
         self.max_step_count = MAX_BATCH_STEP_COUNT;
         match response {
             Response::Batch(results) => self.answer_steps(submission, results, commands, max_size),
-            Response::Write(result) if result.is_script_conflict() => {
-                commands.advance_resolution(self.sequences[0]);
-                false
-            }
             Response::Refused(Refusal::Full(_) | Refusal::Invalid(_))
                 if submission.step_count > 0 =>
             {

@@ -22,6 +22,7 @@ mod pipeline;
 mod reads;
 mod refused_commands;
 mod reply;
+mod resend_guard;
 mod scan;
 mod scripts;
 mod session;

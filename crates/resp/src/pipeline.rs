@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
+use epochkv_kv::{Command, Operation};
 use epochkv_node::{Refusal, Request, Response};
 use epochkv_runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 
@@ -31,7 +32,7 @@ use super::key_queue::{KeyQueue, RequestOptions};
 use super::reply::{Reply, Version};
 use super::scripts::Job;
 use super::task::{Task, format_cause};
-use super::unresolved_ids::{UnresolvedIds, is_resolved};
+use super::unresolved_ids::{UnresolvedIds, create_resolution, is_resolved};
 
 /// The time that a command waits beyond the request timeout. The node's own timeout then precedes the connection's, and
 /// only the node can tell that a write had no effect.
@@ -130,6 +131,11 @@ impl Pipeline {
         self.deadline_advance = self.request_timeout / 3;
     }
 
+    /// Lets all unanswered commands count as having arrived by `arrival_time`.
+    pub fn limit_arrival_times(&mut self, arrival_time: Instant) {
+        self.commands.limit_deadlines(self.compute_deadline(arrival_time));
+    }
+
     fn compute_deadline(&self, arrival_time: Instant) -> Instant {
         arrival_time + self.request_timeout + RESPONSE_MARGIN
     }
@@ -199,9 +205,8 @@ impl Pipeline {
         let task = self.commands.get_task(sequence);
         let resolution = self.unresolved_ids.find_resolution(key);
         // The result of a retry ends the uncertainty about its ID, as that of a resolution does.
-        let is_retry = resolution
-            .as_ref()
-            .is_some_and(|resolution| task.find_client_id() == Some(&resolution.request_id));
+        let is_retry =
+            task.find_client_id().is_some_and(|id| self.unresolved_ids.is_retry(key, id));
         if let Some(resolution) = resolution.filter(|_| !is_retry) {
             let key_index = task.get_keys().partition_point(|other| other < key);
             queue.record_submission(0);
@@ -242,6 +247,7 @@ impl Pipeline {
     }
 
     /// Handles the response to the request with `tag`. `max_size` is that of [`CommandQueue::set_reply`].
+    /// That to a [resolve](Self::find_resolve) must be no [conflict](crate::scripts::is_conflict).
     pub fn handle_response(
         &mut self,
         tag: u64,
@@ -312,7 +318,7 @@ impl Pipeline {
                 return self.deferred_sequences.push_back(sequence);
             }
             (Response::Unknown, Some(request_id)) => {
-                self.unresolved_ids.insert_id(entry.key(), request_id)
+                self.unresolved_ids.insert_id(entry.key(), request_id, submission.has_client_id)
             }
             (Response::Write(_), _) => self.unresolved_ids.remove_id(entry.key()),
             _ => {}
@@ -374,7 +380,11 @@ impl Pipeline {
                             0,
                         );
                         if let Some(request_id) = submission.cancellation_id {
-                            self.unresolved_ids.insert_id(&key, &request_id);
+                            self.unresolved_ids.insert_id(
+                                &key,
+                                &request_id,
+                                submission.has_client_id,
+                            );
                         }
                     }
                     self.refuse_commands(queue.sequences.into(), TIMED_OUT);
@@ -480,6 +490,11 @@ impl Pipeline {
             + self.unresolved_ids.get_size()
     }
 
+    /// Returns the memory of the unresolved IDs that the client has chosen. Only its commands release that.
+    pub fn get_client_id_size(&self) -> usize {
+        self.unresolved_ids.get_client_size()
+    }
+
     /// Returns the size of the values in the replies to `response`, which answers the request with `tag`.
     pub fn compute_reply_size(&self, tag: u64, response: &Response) -> usize {
         let copy_count = match (self.commands.find_task(tag), response) {
@@ -490,6 +505,22 @@ impl Pipeline {
             _ => 1,
         };
         copy_count * response.get_size()
+    }
+
+    /// Returns the resolve that is at the node with `tag`, if a command waits for it.
+    pub fn find_resolve(&self, tag: u64) -> Option<Command> {
+        let (sequence, key_index) = split_tag(tag);
+        let task = self.commands.find_task(sequence)?;
+        let key = task.get_keys().get(key_index)?;
+        match task {
+            _ if self.key_queues.get(key)?.is_resolving() => {
+                self.unresolved_ids.find_resolution(key)
+            }
+            Task::Write { request_id: Some(request_id), operation: Operation::Resolve, .. } => {
+                Some(create_resolution(key, request_id))
+            }
+            _ => None,
+        }
     }
 
     /// Returns the scan that is at the node with `tag`, and the earliest deadline.

@@ -64,6 +64,11 @@ impl<'a> Session<'a> {
         self.client.version
     }
 
+    /// Returns whether the client's library sends a whole pipeline again after a timeout.
+    pub fn resends_pipelines(&self) -> bool {
+        self.client.resends_pipelines
+    }
+
     /// Returns the memory of the watched keys and of the commands since `MULTI`.
     pub fn get_size(&self) -> usize {
         self.transaction.get_size()

@@ -237,7 +237,7 @@ impl WriteFormat {
             (Self::Fields, _) if result.is_script_conflict() => Reply::from_error(
                 "UNKNOWN the ID is that of a script that ran again; send RESOLVE without other writes on the key",
             ),
-            (Self::Fields, _) => format_fields(result),
+            (Self::Fields, _) => format_fields(result.into_resolution()),
             (_, WriteStatus::NotAnInteger) => {
                 Reply::from_error(CommandError::NotAnInteger("value"))
             }

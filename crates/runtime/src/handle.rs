@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -104,7 +104,7 @@ struct HandleState {
     cluster_id: Arc<OnceLock<u64>>,
     /// [`Node::get_request_id_offset_ms`], or [`NO_OFFSET`].
     request_id_offset_ms: AtomicI64,
-    supports_batches: AtomicBool,
+    cluster_version: AtomicU8,
     memory_budget: MemoryBudget,
     watch_queue: WatchQueue,
 }
@@ -131,7 +131,7 @@ impl NodeHandle {
             stall_report: Notify::new(),
             cluster_id: Arc::default(),
             request_id_offset_ms: AtomicI64::new(NO_OFFSET),
-            supports_batches: AtomicBool::new(false),
+            cluster_version: AtomicU8::new(ClusterVersion::V1.0),
             memory_budget: MemoryBudget::new(buffer_bytes),
             watch_queue: WatchQueue::default(),
         }))
@@ -285,12 +285,17 @@ impl NodeHandle {
 
     /// For the core thread: publishes the cluster version.
     pub fn set_cluster_version(&self, version: ClusterVersion) {
-        self.0.supports_batches.store(version >= ClusterVersion::V5, Ordering::Relaxed);
+        self.0.cluster_version.store(version.0, Ordering::Relaxed);
+    }
+
+    /// Returns the cluster version that the core thread has published.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        ClusterVersion(self.0.cluster_version.load(Ordering::Relaxed))
     }
 
     /// Returns whether the cluster version permits [`Request::Batch`].
     pub fn supports_batches(&self) -> bool {
-        self.0.supports_batches.load(Ordering::Relaxed)
+        self.get_cluster_version() >= ClusterVersion::V5
     }
 
     /// Returns the Unix time for a new request ID that the cluster accepts, once the node knows it.

@@ -7,6 +7,7 @@ mod resp_expiry;
 mod resp_limits;
 mod resp_prefixes;
 mod resp_resend;
+mod resp_script_retries;
 mod resp_scripts;
 mod resp_shutdown;
 mod resp_transactions;

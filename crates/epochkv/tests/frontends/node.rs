@@ -71,8 +71,8 @@ impl TestNode {
         wait_until("the node is ready", || self.get_http("/readyz", None).status == 200);
     }
 
-    /// Runs a client command with the admin token, and checks that it succeeds.
-    pub fn run_cli(&self, arguments: &[&str]) {
+    /// Runs a client command with the admin token.
+    pub fn try_cli(&self, arguments: &[&str]) -> std::process::Output {
         let mut command = create_command();
         command.args(arguments).args([
             "--endpoints",
@@ -80,7 +80,12 @@ impl TestNode {
             "--token-file",
             "admin",
         ]);
-        let output = command.current_dir(&self.directory).output().unwrap();
+        command.current_dir(&self.directory).output().unwrap()
+    }
+
+    /// Like [`Self::try_cli`], and checks that the command succeeds.
+    pub fn run_cli(&self, arguments: &[&str]) {
+        let output = self.try_cli(arguments);
         assert!(
             output.status.success(),
             "{arguments:?}: {}",

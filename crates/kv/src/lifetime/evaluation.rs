@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Deadline, ExpiryCondition, Hold, HoldEnd, Lifetime, LifetimeOperation};
 use crate::evaluation::{check_condition, describe_state};
 use crate::records::KeyRecord;
-use crate::{WriteResult, WriteStatus, normalize_request_id};
+use crate::{ReadResult, WriteResult, WriteStatus, normalize_request_id};
 
 /// The value and the lifetime that an operation gives to its key.
 type Content<'a> = (Option<&'a [u8]>, Lifetime);
@@ -25,7 +25,12 @@ pub(crate) fn evaluate_lifetime_operation<'a>(
             let bytes = postcard::to_extend(&state.lifetime, Vec::new());
             Some(bytes.expect("encoding to a Vec cannot fail").into())
         }
-        LifetimeOperation::StoreReceipt { receipt, .. } => {
+        LifetimeOperation::ValidateRead { version, .. } if *version != state.version => {
+            let bytes = postcard::to_extend(&ReadResult::from(state), Vec::new());
+            Some(bytes.expect("encoding to a Vec cannot fail").into())
+        }
+        LifetimeOperation::StoreReceipt { receipt, .. }
+        | LifetimeOperation::ValidateRead { receipt, .. } => {
             result.was_present = false;
             Some(receipt.clone())
         }
@@ -56,6 +61,9 @@ fn compute_content<'a>(
     let has_passed = |passed_ms| current.is_some_and(|deadline| deadline.unix_ms == passed_ms);
     Ok(Some(match operation {
         LifetimeOperation::GetLifetime | LifetimeOperation::StoreReceipt { .. } => return Ok(None),
+        &LifetimeOperation::ValidateRead { version, .. } => {
+            return require(version == state.version, WriteStatus::ConditionFailed).map(|()| None);
+        }
         LifetimeOperation::ConfirmHold { hold_id } => {
             check_hold_id(hold_id, state)?;
             end_hold(hold_id, HoldEnd::Confirmed)

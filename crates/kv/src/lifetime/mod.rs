@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use evaluation::evaluate_lifetime_operation;
 pub use hold::{Hold, HoldAction, HoldLeg, HoldRequest, HoldResult, MAX_HOLD_LEG_COUNT};
 pub use operation::{ExpiryCondition, LifetimeOperation};
-pub use receipt::RECEIPT_PREFIX;
+pub use receipt::ReceiptKind;
 
 use crate::{InvalidCommand, WriteResult, WriteStatus};
 

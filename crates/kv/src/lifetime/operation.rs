@@ -97,7 +97,7 @@ pub enum LifetimeOperation {
         /// The hash of the script and its arguments. It alone identifies the transaction, because a retry runs the script
         /// on a later state, and so has other operations.
         call_hash: u64,
-        /// [`RECEIPT_PREFIX`](crate::RECEIPT_PREFIX), and what a retry needs to repeat the reply.
+        /// The prefix of a [`ReceiptKind`](crate::ReceiptKind), and what a retry needs to repeat the reply.
         receipt: Bytes,
     },
     /// Only from the node's timer: moves a deadline that precedes the end of its duration. The version stays, because the
@@ -107,6 +107,19 @@ pub enum LifetimeOperation {
         early_ms: u64,
         /// The new deadline.
         corrected_ms: u64,
+    },
+    /// Since cluster version 6, in place of [`Self::StoreReceipt`]: does the same if the key has `version`. Otherwise it gives
+    /// `ConditionFailed`, with what [`WriteResult::decode_conflicting_state`](crate::WriteResult::decode_conflicting_state) returns.
+    ///
+    /// A part that starts with it stores no request record if its transaction aborts, so the next run can use the same ID.
+    /// A duplicate of that transaction aborts too, because no version returns.
+    ValidateRead {
+        /// The version on which the script has run.
+        version: u64,
+        /// As for `StoreReceipt`, and with the same fingerprint.
+        call_hash: u64,
+        /// As for `StoreReceipt`.
+        receipt: Bytes,
     },
 }
 
@@ -150,7 +163,10 @@ impl LifetimeOperation {
     /// Returns whether a transaction that starts with this operation has only its fingerprint, because a retry cannot
     /// repeat the others. That of a release cannot read the legs of the hold that it has ended.
     pub(crate) fn identifies_transaction(&self) -> bool {
-        matches!(self, Self::ReturnHold { .. } | Self::StoreReceipt { .. })
+        matches!(
+            self,
+            Self::ReturnHold { .. } | Self::StoreReceipt { .. } | Self::ValidateRead { .. }
+        )
     }
 
     /// Returns whether the result has a `previous_value`.
@@ -159,6 +175,7 @@ impl LifetimeOperation {
             self,
             Self::GetLifetime
                 | Self::StoreReceipt { .. }
+                | Self::ValidateRead { .. }
                 | Self::Put { returns_previous: true, .. }
                 | Self::SetExpiry { returns_previous: true, .. }
         )
@@ -172,7 +189,7 @@ impl LifetimeOperation {
                 | Self::CreateHold { .. }
                 | Self::StoreReceipt { .. }
                 | Self::SetExpiry { returns_previous: true, .. }
-        )
+        ) || matches!(self, Self::ValidateRead { receipt, .. } if !receipt.is_empty())
     }
 
     fn find_expiry_mut(&mut self) -> Option<&mut Expiry> {
@@ -194,6 +211,9 @@ impl LifetimeOperation {
         match &mut operation {
             Self::ReturnHold { value_hash, .. } => *value_hash = None,
             Self::StoreReceipt { receipt, .. } => receipt.clear(),
+            &mut Self::ValidateRead { call_hash, .. } => {
+                operation = Self::StoreReceipt { call_hash, receipt: Bytes::new() }
+            }
             _ => {}
         }
         let bytes =
@@ -205,9 +225,9 @@ impl LifetimeOperation {
     pub(crate) fn get_value_sizes(&self) -> [usize; 2] {
         match self {
             Self::Put { value, condition, .. } => [value.len(), get_condition_size(condition)],
-            Self::CreateHold { value, .. } | Self::StoreReceipt { receipt: value, .. } => {
-                [value.len(), 0]
-            }
+            Self::CreateHold { value, .. }
+            | Self::StoreReceipt { receipt: value, .. }
+            | Self::ValidateRead { receipt: value, .. } => [value.len(), 0],
             Self::ConfirmHold { hold_id }
             | Self::ExtendHold { hold_id, .. }
             | Self::ReturnHold { hold_id, .. } => [0, hold_id.len()],

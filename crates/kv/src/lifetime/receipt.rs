@@ -1,21 +1,80 @@
-//! Recognizes the results of [`StoreReceipt`](crate::LifetimeOperation::StoreReceipt).
+//! The results of [`StoreReceipt`](crate::LifetimeOperation::StoreReceipt) and
+//! [`ValidateRead`](crate::LifetimeOperation::ValidateRead), and what a resolve reports for them.
 
-use crate::{WriteResult, WriteStatus};
+use crate::transaction::PartResultWriter;
+use crate::{ReadResult, WriteResult, WriteStatus};
 
-/// The start of each receipt. The only other result with a `previous_value` and no present key is an encoded lifetime.
-pub const RECEIPT_PREFIX: &[u8] = b"script";
+/// The first byte of an encoded error reply.
+const ERROR_REPLY_TAG: u8 = 4;
+/// The end of each error with which release 0.4.0 has refused a script.
+const REFUSAL_SUFFIX: &[u8] = b"has had no effect";
+
+/// What the receipt on each key of a script says about the whole script.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReceiptKind {
+    /// Below cluster version 6. It does not tell the effect, and a conflict stores it too.
+    Chained,
+    /// The script changes at least one of its keys.
+    Changed,
+    /// The script changes no key.
+    Unchanged,
+}
+
+impl ReceiptKind {
+    /// Returns the start of a receipt. The only other result with a `previous_value` and no present key is an encoded
+    /// lifetime or state.
+    pub fn get_prefix(self) -> &'static [u8] {
+        match self {
+            Self::Chained => b"script",
+            Self::Changed => b"writes",
+            Self::Unchanged => b"checks",
+        }
+    }
+}
 
 impl WriteResult {
-    /// Returns the receipt without its prefix, if this is the result of storing one.
-    pub fn find_receipt(&self) -> Option<&[u8]> {
-        self.previous_value.as_deref().filter(|_| !self.was_present)?.strip_prefix(RECEIPT_PREFIX)
+    /// Returns the kind of the receipt and the bytes after its prefix, if this is the result of storing one.
+    pub fn find_receipt(&self) -> Option<(ReceiptKind, &[u8])> {
+        let receipt = self.previous_value.as_deref().filter(|_| !self.was_present)?;
+        [ReceiptKind::Chained, ReceiptKind::Changed, ReceiptKind::Unchanged]
+            .into_iter()
+            .find_map(|kind| Some((kind, receipt.strip_prefix(kind.get_prefix())?)))
     }
 
-    /// Returns whether this is the request record of a script's commit that a conflict has aborted. The script may have
-    /// been applied since, under an ID that the Redis frontend derives from this one.
+    /// Returns the state of the key, if this is the result of a `ValidateRead` that has failed.
+    pub fn decode_conflicting_state(&self) -> Option<ReadResult> {
+        let encoded = self.previous_value.as_deref();
+        postcard::from_bytes(encoded.filter(|_| self.status == WriteStatus::ConditionFailed)?).ok()
+    }
+
+    /// Returns whether this is the request record of a script's commit that a conflict has aborted below cluster version 6.
+    /// The script may have been applied since, under an ID that the Redis frontend derives from this one.
     pub fn is_script_conflict(&self) -> bool {
         self.status == WriteStatus::ConditionFailed
             && (self.decode_operation_results())
                 .is_some_and(|results| results.first().and_then(Self::find_receipt).is_some())
+    }
+
+    /// Returns what a client gets for this result of a resolve, which is no [conflict](Self::is_script_conflict).
+    ///
+    /// The record of a script keeps only the write or check of this key, because the script's reply can hold values of keys
+    /// that the client may not read. It is aborted if the script has changed no key.
+    pub fn into_resolution(self) -> Self {
+        let results = self.decode_operation_results().unwrap_or_default();
+        let [first, .., last] = &results[..] else { return self };
+        let has_effect = match first.find_receipt() {
+            None => return self,
+            Some((ReceiptKind::Changed, _)) => true,
+            Some((ReceiptKind::Unchanged, _)) => false,
+            Some((ReceiptKind::Chained, reply)) => {
+                let is_refusal =
+                    reply.first() == Some(&ERROR_REPLY_TAG) && reply.ends_with(REFUSAL_SUFFIX);
+                last.version != first.version || !is_refusal
+            }
+        };
+        let status = if has_effect { self.status } else { WriteStatus::ConditionFailed };
+        let mut writer = PartResultWriter::default();
+        writer.push_result(last.clone());
+        writer.finish_result(Self { status, ..self })
     }
 }

@@ -439,6 +439,7 @@ impl Change<'_> {
                 **operation,
                 LifetimeOperation::Put { returns_previous: true, .. }
                     | LifetimeOperation::SetExpiry { returns_previous: true, .. }
+                    | LifetimeOperation::ValidateRead { .. }
             ),
             _ => false,
         }
@@ -461,7 +462,8 @@ impl Change<'_> {
     pub fn get_receipt_size(&self) -> usize {
         match self {
             Self::Lifetime(operation) => match &**operation {
-                LifetimeOperation::StoreReceipt { receipt, .. } => receipt.len(),
+                LifetimeOperation::StoreReceipt { receipt, .. }
+                | LifetimeOperation::ValidateRead { receipt, .. } => receipt.len(),
                 _ => 0,
             },
             _ => 0,

@@ -12,7 +12,7 @@ use super::steps::{encode_steps, read_steps};
 use super::{Change, KIND_MASK, OperationView, PART, encode_header, read_operation};
 use crate::codec::{Reader, Writer, select_flag};
 use crate::request_id::EncodedId;
-use crate::{Attempt, EncodedKeys, Part};
+use crate::{Attempt, EncodedKeys, LifetimeOperation, Part};
 
 const ATTEMPT_FLAG: u8 = 0x10;
 const RETURNS_VALUES_FLAG: u8 = 0x20;
@@ -72,6 +72,12 @@ impl<'a> PartView<'a> {
                 .then(|| part.operations.push(PartOperationView { change, is_required }))
         })?;
         Some(part)
+    }
+
+    /// Returns whether an abort stores a request record; see [`LifetimeOperation::ValidateRead`].
+    pub fn records_abort(&self) -> bool {
+        !matches!(self.operations.first(), Some(PartOperationView { change: Change::Lifetime(operation), .. })
+            if matches!(**operation, LifetimeOperation::ValidateRead { .. }))
     }
 
     /// Returns the attempt, if the part votes and waits for an outcome.

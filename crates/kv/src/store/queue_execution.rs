@@ -338,7 +338,9 @@ impl DrainVisitor for StoreDrain<'_> {
             let KeyRecord { value, version, .. } = state.as_record();
             self.sink.push_change(KeyChange { key: self.key, value, version });
         }
-        if outcome != AttemptOutcome::Void {
+        if outcome != AttemptOutcome::Void
+            && (summary.status == WriteStatus::Applied || part.records_abort())
+        {
             let (summary, results) = writer.borrow_result(summary);
             let result = (&summary, Some(results));
             self.store.store_queued_result(

@@ -58,7 +58,8 @@ impl Attempt {
 pub enum AttemptOutcome {
     /// Every part voted yes, and takes effect.
     Applied,
-    /// A part voted no, and none voted void. Each key stores that result under the request ID.
+    /// A part voted no, and none voted void. Each key stores that result under the request ID, unless its part starts
+    /// with [`ValidateRead`](crate::LifetimeOperation::ValidateRead).
     Aborted,
     /// A part voted void. The attempt leaves nothing, so the request ID may be tried again.
     Void,

@@ -251,3 +251,60 @@ fn expired_id_is_found_beside_a_queue_unless_an_entry_has_it() {
     let find_status = |bits| Some(store.find_result(&create_command(bits), 2_000)?.status);
     assert_eq!([1, 2].map(find_status), [Some(WriteStatus::IdExpired), None]);
 }
+
+/// Returns the result of a script's commit on the key `a` alone, which starts with `first`, and ends with `last`.
+fn commit_script(
+    store: &mut Store,
+    request_id: &str,
+    first: LifetimeOperation,
+    last: Operation,
+) -> WriteResult {
+    let part =
+        create_transaction(request_id, [("a", first.into()), ("a", last)]).create_only_part();
+    apply_item(store, LogItem::Part(part)).into_write_result().unwrap()
+}
+
+#[test]
+fn script_conflict_returns_the_state_and_stores_nothing() {
+    let mut store = Store::new(0);
+    apply_operation(&mut store, "put", create_put(5, Condition::Always));
+    let item_count = store.iter_backup_items().count();
+    let commit = |store: &mut Store, version| {
+        let first = LifetimeOperation::ValidateRead { version, call_hash: 1, receipt: "".into() };
+        commit_script(store, "id", first, create_add(1))
+    };
+    let results = commit(&mut store, 0).decode_operation_results().unwrap();
+    assert_eq!(results[0].decode_conflicting_state(), Some(ReadResult::new(Some("5".into()), 1)));
+    assert_eq!(store.iter_backup_items().count(), item_count);
+    let result = commit(&mut store, 1);
+    assert_eq!((result.status, result.version), (WriteStatus::Applied, 2));
+    assert_eq!([0, 2].map(|version| commit(&mut store, version)), [result.clone(), result]);
+}
+
+#[test]
+fn commit_of_version_6_gets_the_record_of_a_commit_of_version_5() {
+    let mut store = Store::new(0);
+    let receipt = Bytes::from_static(ReceiptKind::Chained.get_prefix());
+    let first = LifetimeOperation::StoreReceipt { call_hash: 1, receipt };
+    let conflict =
+        commit_script(&mut store, "id", first, create_put(1, Condition::VersionEquals(7)));
+    assert!(conflict.is_script_conflict());
+    let first = LifetimeOperation::ValidateRead { version: 0, call_hash: 1, receipt: "".into() };
+    assert_eq!(commit_script(&mut store, "id", first, create_add(1)), conflict);
+}
+
+#[test]
+fn resolution_of_a_record_of_version_5_omits_the_reply_and_reports_a_refusal() {
+    let check = Operation::Check { condition: Condition::Always };
+    for (receipt, last, expected_status) in [
+        ("script\x02\x06secret", check.clone(), WriteStatus::Applied),
+        ("script\x04\x18secret has had no effect", check, WriteStatus::ConditionFailed),
+        ("script\x04\x18secret has had no effect", create_add(1), WriteStatus::Applied),
+    ] {
+        let first = LifetimeOperation::StoreReceipt { call_hash: 1, receipt: receipt.into() };
+        let result = commit_script(&mut Store::new(0), "id", first, last).into_resolution();
+        let operations = result.decode_operation_results().unwrap();
+        assert_eq!((result.status, operations.len()), (expected_status, 1), "{receipt}");
+        assert_eq!(operations[0].previous_value, None);
+    }
+}

@@ -25,6 +25,12 @@ fn create_put(value: i64, condition: Condition) -> Operation {
     Operation::Put { value: value.to_string().into(), condition, returns_previous: false }
 }
 
+/// Returns whether `part` is of a script's commit, whose abort leaves no request record.
+fn is_script_part(part: &Part) -> bool {
+    let first = part.operations[0].operation.find_lifetime_operation();
+    matches!(first, Some(LifetimeOperation::ValidateRead { .. }))
+}
+
 /// One entry of a key's log.
 #[derive(Clone, Debug)]
 enum LogItem {

@@ -11,9 +11,9 @@ use epochkv_kv::WriteStatus::{
 };
 use epochkv_kv::*;
 
-use super::LogItem;
 use super::replica::KeyLog;
 use super::simulation::Coverage;
+use super::{LogItem, is_script_part};
 
 /// The status and the version of a result.
 type Summary = (WriteStatus, u64);
@@ -38,6 +38,10 @@ fn run_operation(
     *value = match operation {
         Operation::Resolve => return (Cancelled, false),
         Operation::Check { condition } if *condition != Condition::VersionEquals(version) => {
+            return (ConditionFailed, false);
+        }
+        Operation::Lifetime(operation) if matches!(**operation, LifetimeOperation::ValidateRead { version: read_version, .. } if read_version != version) =>
+        {
             return (ConditionFailed, false);
         }
         Operation::Put { condition: Condition::Absent, .. } if value.is_some() => {
@@ -175,6 +179,10 @@ impl<'a> SerialKey<'a> {
         *coverage.entry(format!("attempt {outcome:?}")).or_default() += 1;
         let status = match outcome {
             AttemptOutcome::Void => return self.finish_item(&[]),
+            AttemptOutcome::Aborted if is_script_part(part) => {
+                *coverage.entry("script conflict".into()).or_default() += 1;
+                return self.finish_item(&[(ConditionFailed, self.version)]);
+            }
             AttemptOutcome::Aborted => ConditionFailed,
             AttemptOutcome::Applied => {
                 (self.version, self.value) = (version, value);

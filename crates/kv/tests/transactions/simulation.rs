@@ -12,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use super::replica::{KeyLog, LogEntry, Replica};
 use super::serial::check_serial_execution;
 use super::snapshots::Snapshots;
-use super::{LogItem, create_add, create_attempt, create_put};
+use super::{LogItem, create_add, create_attempt, create_put, is_script_part};
 
 const KEYS: [&str; 4] = ["a", "b", "c", "record"];
 const REPLICA_COUNT: usize = 2;
@@ -33,6 +33,7 @@ struct Simulation {
     rng: SmallRng,
     step_count: u32,
     fault_scale: f64,
+    has_scripts: bool,
     logs: BTreeMap<Bytes, KeyLog>,
     replicas: Vec<Replica>,
     /// For each replica, the step until which it learns nothing from its log.
@@ -117,7 +118,34 @@ impl Simulation {
         }
     }
 
+    /// Returns the commit of the script with `request_id`, after a run on what one replica of each of `keys` has evaluated.
+    fn run_script(&mut self, request_id: Bytes, keys: Vec<Bytes>) -> Transaction {
+        let mut operations = Vec::new();
+        for key in keys {
+            let version =
+                self.logs[&key].states.values().next_back().map_or(0, |state| state.version);
+            let validation =
+                LifetimeOperation::ValidateRead { version, call_hash: 1, receipt: Bytes::new() };
+            let write = self
+                .rng
+                .random_bool(0.7)
+                .then(|| create_put(self.rng.random_range(0..12), Condition::Always));
+            operations.extend([validation.into()].into_iter().chain(write).map(|operation| {
+                TransactionOperation { key: key.clone(), operation, is_required: true }
+            }));
+        }
+        Transaction { request_id, operations, returns_values: false }
+    }
+
     fn start_request(&mut self) {
+        if self.has_scripts && self.rng.random() {
+            let (request_id, key_count) = (self.draw_request_id(), self.rng.random_range(1..=3));
+            let keys = KEYS.choose_multiple(&mut self.rng, key_count).map(|&key| key.into());
+            let keys = keys.collect();
+            let transaction = self.run_script(request_id, keys);
+            self.start_attempt(&transaction);
+            return self.transactions.push(transaction);
+        }
         let key_count = *[1, 1, 2, 2, 2, 3].choose(&mut self.rng).unwrap();
         let (is_read_only, mut operations) = (self.rng.random_bool(0.15), Vec::new());
         for &key in KEYS.choose_multiple(&mut self.rng, key_count) {
@@ -170,6 +198,12 @@ impl Simulation {
             }
             2 => transaction.operations[0].operation = create_add(5),
             3 => transaction.request_id = transaction.request_id.to_ascii_uppercase().into(),
+            4..7 if is_script_part(&transaction.create_parts(create_attempt(0, 0))[0]) => {
+                let mut keys =
+                    Vec::from_iter(transaction.operations.iter().map(|item| item.key.clone()));
+                keys.dedup();
+                transaction = self.run_script(transaction.request_id, keys);
+            }
             _ => {}
         }
         self.start_attempt(&transaction);
@@ -383,7 +417,7 @@ impl Simulation {
     }
 }
 
-fn run_seed(seed: u64, coverage: Coverage) -> Coverage {
+fn run_seed(seed: u64, has_scripts: bool, coverage: Coverage) -> Coverage {
     let create_replicas = |key: &'static str| {
         (0..REPLICA_COUNT).map(move |_| Replica::new(key.into(), Store::new(0), 0))
     };
@@ -391,6 +425,7 @@ fn run_seed(seed: u64, coverage: Coverage) -> Coverage {
         rng: SmallRng::seed_from_u64(seed),
         step_count: 0,
         fault_scale: [0.1, 0.5, 1.0][seed as usize % 3],
+        has_scripts,
         logs: BTreeMap::new(),
         replicas: KEYS.into_iter().flat_map(create_replicas).collect(),
         stall_ends: vec![0; KEYS.len() * REPLICA_COUNT],
@@ -423,15 +458,25 @@ fn run_seed(seed: u64, coverage: Coverage) -> Coverage {
 }
 
 /// `EPOCHKV_SEED_COUNT` sets the length of the run.
-#[test]
-fn all_votes_results_and_states_match_a_serial_execution() {
+fn run_seeds(has_scripts: bool) -> Coverage {
     let seed_count = std::env::var("EPOCHKV_SEED_COUNT").map_or(150, |text| text.parse().unwrap());
     let mut coverage = Coverage::new();
     for seed in 0..seed_count {
-        coverage = std::panic::catch_unwind(|| run_seed(seed, coverage))
+        coverage = std::panic::catch_unwind(|| run_seed(seed, has_scripts, coverage))
             .unwrap_or_else(|_| panic!("seed {seed} failed"));
     }
     println!("{coverage:?}");
+    coverage
+}
+
+#[test]
+fn conflicts_of_scripts_leave_their_request_ids_fresh() {
+    assert!(run_seeds(true).contains_key("script conflict"));
+}
+
+#[test]
+fn all_votes_results_and_states_match_a_serial_execution() {
+    let coverage = run_seeds(false);
     let expected_events = [
         "early vote",
         "delta",

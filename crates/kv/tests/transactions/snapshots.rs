@@ -8,9 +8,9 @@ use epochkv_types::KeyInterval;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::LogItem;
 use super::replica::{KeyLog, Replica};
 use super::simulation::Coverage;
+use super::{LogItem, is_script_part};
 
 type Logs = BTreeMap<Bytes, KeyLog>;
 
@@ -53,6 +53,11 @@ fn list_parts(logs: &Logs) -> BTreeMap<Attempt, BTreeMap<&Bytes, (usize, &Part)>
             }
         }
     }
+    // A script's conflict leaves nothing that a snapshot could split.
+    attempts.retain(|_, parts| {
+        !parts.values().any(|(_, part)| is_script_part(part))
+            || parts.iter().all(|(&key, (index, _))| logs[key].votes[index] == Vote::Yes)
+    });
     attempts.retain(|_, parts| {
         parts.values().all(|(_, part)| part.other_keys.copy_keys().len() + 1 == parts.len())
     });

@@ -186,7 +186,8 @@ fn compute_response(
         }
         (Some(Request::FindResult(query)), Contents::Keys(store)) => find_earlier_result(
             &query.resolve,
-            Some(query.fingerprint),
+            Some(query.fingerprint)
+                .filter(|&fingerprint| fingerprint != crate::api::ANY_FINGERPRINT),
             &query.refusal,
             store,
             context,

@@ -11,7 +11,9 @@ use epochkv_consensus::{
     SwitchMessage,
 };
 use epochkv_control::{Change, ClusterVersion, ConfigAnswer, ConfigCommand, ConfigQuery};
-use epochkv_kv::{Condition, Operation, RemovalStep, RestoredRecord, WriteStatus};
+use epochkv_kv::{
+    Condition, LifetimeOperation, Operation, RemovalStep, RestoredRecord, WriteStatus,
+};
 
 use super::frame::{FrameKind, PeerMessage, StreamItem};
 use super::record::LogRecord;
@@ -247,7 +249,10 @@ impl VersionedContent for Request {
             // It never leaves the node.
             Self::Copy(_) => V1,
             Self::Write(command) => command.operation.get_min_version(),
-            Self::Batch(_) | Self::Hold(..) | Self::Transaction(_) => ClusterVersion::V5,
+            Self::Batch(_) | Self::Hold(..) => ClusterVersion::V5,
+            Self::Transaction(transaction) => (transaction.operations.iter())
+                .map(|item| item.operation.get_min_version())
+                .fold(ClusterVersion::V5, Ord::max),
             Self::FindResult(_) => ClusterVersion::V5,
             Self::Configure(command) => command.get_min_version(),
             Self::Get(_)
@@ -304,7 +309,8 @@ impl VersionedContent for Operation {
                 | Condition::VersionEquals(_) => V1,
             },
             Self::Add { .. } | Self::Resolve => V1,
-            Self::Get | Self::Check { .. } | Self::Guard | Self::Lifetime(_) => ClusterVersion::V5,
+            Self::Get | Self::Check { .. } | Self::Guard => ClusterVersion::V5,
+            Self::Lifetime(operation) => operation.get_min_version(),
             Self::RemoveRequestIds { .. } => V2,
             Self::Removal(step) => match **step {
                 RemovalStep::RaiseStampFloor(_)
@@ -324,6 +330,25 @@ impl VersionedContent for Operation {
                 RestoredRecord::ExpiryFloor(_) => V2,
                 RestoredRecord::Fingerprints(_) => ClusterVersion::V4,
             },
+        }
+    }
+}
+
+impl VersionedContent for LifetimeOperation {
+    fn get_min_version(&self) -> ClusterVersion {
+        match self {
+            Self::Put { .. }
+            | Self::SetExpiry { .. }
+            | Self::GetLifetime
+            | Self::DeleteIfPresent
+            | Self::ConfirmHold { .. }
+            | Self::ExtendHold { .. }
+            | Self::CreateHold { .. }
+            | Self::ReturnHold { .. }
+            | Self::Expire { .. }
+            | Self::StoreReceipt { .. }
+            | Self::CorrectDeadline { .. } => ClusterVersion::V5,
+            Self::ValidateRead { .. } => ClusterVersion::V6,
         }
     }
 }

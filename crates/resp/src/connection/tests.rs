@@ -5,7 +5,7 @@ use std::net::{TcpListener, TcpStream};
 
 use epochkv_frontend::FrontendContext;
 use epochkv_frontend::connection_table::ConnectionTable;
-use epochkv_kv::{Command, Operation, ScanPage, WriteResult, WriteStatus};
+use epochkv_kv::{Operation, ScanPage, WriteResult, WriteStatus};
 use epochkv_node::{ClusterVersion, Refusal};
 use epochkv_runtime::{MemoryBudget, ResponseSink};
 use futures::FutureExt;
@@ -337,6 +337,98 @@ async fn idle_connection_with_many_unknown_writes_stays_open() {
     connection.run_connection(3 * STALL_TIMEOUT).await;
     assert!(!connection.node.take_requests().is_empty(), "no resolution runs in the background");
     assert_eq!(connection.submit_commands("GET a\r\n").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn connection_without_memory_for_unresolved_ids_closes_and_cancels_none() {
+    let mut connection = TestConnection::new();
+    for index in 0..200 {
+        let command = format!("ONCE id MSET a{index} 1 b{index} 1\r\n");
+        let (_, tag, sink) = connection.submit_commands(&command).await.remove(0);
+        sink.send(tag, Response::Unknown);
+        connection.run_connection(Duration::from_millis(10)).await;
+        assert_eq!(connection.read_error_code(), "-UNKNOWN");
+    }
+    connection.run_connection(3 * STALL_TIMEOUT).await;
+    assert!(!connection.has_unread_reply() && connection.node.take_requests().is_empty());
+    let other_memory = connection.node.get_memory_budget().create_account();
+    let _charge = other_memory.create_charge(other_memory.get_free_bytes(), Awaited::Node);
+    let result = timeout(3 * STALL_TIMEOUT, &mut connection.future).await;
+    assert!(result.is_ok(), "the connection stays open");
+    assert!(connection.node.take_requests().is_empty());
+}
+
+/// Returns the reply codes of `commands`, which are sent at once, and the time until the last. Each round trip takes 300 ms.
+async fn run_pipeline(connection: &mut TestConnection, commands: &str) -> (Vec<String>, Duration) {
+    let (start_time, mut codes) = (get_time(), Vec::new());
+    let mut requests = connection.submit_commands(commands).await;
+    while codes.len() < commands.lines().count() {
+        connection.run_connection(Duration::from_millis(280)).await;
+        for (request, tag, sink) in requests {
+            let response = match request {
+                Request::Get(_) => Response::Get(epochkv_kv::ReadResult::new(None, 0)),
+                Request::Batch(_) => {
+                    Response::Batch(vec![APPLIED.get_write_results()[0].clone(); 2])
+                }
+                _ => APPLIED,
+            };
+            sink.send(tag, response);
+        }
+        connection.run_connection(Duration::from_millis(20)).await;
+        requests = connection.node.take_requests();
+        while connection.has_unread_reply() {
+            codes.push(connection.read_error_code().trim_end().to_owned());
+        }
+    }
+    (codes, get_time() - start_time)
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_pipeline_of_go_redis_with_a_write_without_an_id_is_answered_within_3_s() {
+    let repeat_command = |format: fn(usize) -> String| (0..150).map(format).collect::<String>();
+    let writes = repeat_command(|index| format!("SET {index} 1\r\n"));
+    let reads = repeat_command(|index| format!("GET {index}\r\n"));
+    let writes_under_once = repeat_command(|index| format!("ONCE id SET {index} 1\r\n"));
+    for (library, commands, is_cut_off) in [
+        ("go-redis(,go1.24.1)", writes.clone(), true),
+        ("go-redis(,go1.24.1)", format!("SET a 1\r\n{reads}"), true),
+        ("go-redis(,go1.24.1)", writes_under_once, false),
+        ("redis-py", writes, false),
+    ] {
+        let mut connection = TestConnection::with_command_limit(10);
+        run_pipeline(&mut connection, &format!("CLIENT SETINFO LIB-NAME {library}\r\n")).await;
+        let (codes, duration) = run_pipeline(&mut connection, &commands).await;
+        let success_count = codes.partition_point(|code| !code.starts_with('-'));
+        assert_eq!(duration < Duration::from_secs(3), is_cut_off, "{library}: {duration:?}");
+        assert!(success_count >= if is_cut_off { 60 } else { codes.len() }, "{codes:?}");
+        let is_refusal = |code: &String| code == REFUSED_WRITE || code == "-UNAVAILABLE";
+        assert!(codes[success_count..].iter().all(is_refusal), "{codes:?}");
+
+        connection.run_connection(Duration::from_secs(1)).await;
+        for _ in 0..15 {
+            assert_eq!(run_pipeline(&mut connection, "SET a 2\r\n").await.0, ["+OK"]);
+        }
+    }
+}
+
+/// A known issue: go-redis before 9.2, or with `DisableIdentity`, looks like a client that streams a bulk load.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "go-redis resends the pipeline")]
+async fn long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s() {
+    let mut connection = TestConnection::with_command_limit(10);
+    let writes: String = (0..150).map(|index| format!("SET {index} 1\r\n")).collect();
+    let (_, duration) = run_pipeline(&mut connection, &writes).await;
+    assert!(duration < Duration::from_secs(3), "go-redis resends the pipeline");
+}
+
+/// go-redis has sent the pipeline again by then.
+#[tokio::test(start_paused = true)]
+async fn write_without_an_id_behind_slow_reads_of_go_redis_is_refused() {
+    let mut connection = TestConnection::with_command_limit(10);
+    run_pipeline(&mut connection, "CLIENT SETINFO LIB-NAME go-redis\r\n").await;
+    let reads: String = (0..150).map(|index| format!("GET {index}\r\n")).collect();
+    let (codes, _) = run_pipeline(&mut connection, &format!("{reads}SET a 1\r\n")).await;
+    assert_eq!(codes.last().unwrap(), REFUSED_WRITE);
 }
 
 #[tokio::test]

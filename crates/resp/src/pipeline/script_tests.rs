@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use epochkv_frontend::FrontendContext;
 use epochkv_kv::{
-    Command, Operation, ReadResult, Transaction, TransactionResult, TransactionStatus, WriteStatus,
+    Command, CommandTime, DiscardingSink, Operation, PartAnswer, ReadResult, Store, Transaction,
+    TransactionResult, TransactionStatus, WriteStatus,
 };
-use epochkv_node::{Request, Response};
+use epochkv_node::{ClusterVersion, Request, Response};
 use epochkv_runtime::ResponseSink;
 use futures::future::{FutureExt, LocalBoxFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -17,7 +18,7 @@ use crate::ListenerState;
 use crate::key_queue::RequestOptions;
 use crate::pipeline::Pipeline;
 use crate::reply::Version;
-use crate::scripts::{Job, Outcome, ScriptCommand, derive_next_id};
+use crate::scripts::{Job, Outcome, ScriptCommand, derive_next_id, is_conflict, resolve_chain};
 use crate::session::{Action, Session};
 use crate::task::Task;
 
@@ -114,7 +115,119 @@ impl PendingRequest {
 }
 
 fn create_state() -> ListenerState {
-    ListenerState::new(FrontendContext::create_without_core())
+    create_state_at_version(ClusterVersion::LATEST)
+}
+
+fn create_state_at_version(version: ClusterVersion) -> ListenerState {
+    let context = FrontendContext::create_without_core();
+    context.node.set_cluster_version(version);
+    ListenerState::new(context)
+}
+
+/// Executes `request`, which has one key, on `store`.
+fn execute_request(store: &mut Store, request: &Request) -> Response {
+    let mut payload = Vec::new();
+    match request {
+        Request::Get(key) => return Response::Get(store.get(key)),
+        Request::FindResult(query) => {
+            let refusal = Response::Refused(epochkv_node::Refusal::Invalid(String::new()));
+            return store.find_result(query.get_resolve(), 0).map_or(refusal, Response::Write);
+        }
+        Request::Write(command) => epochkv_kv::encode_command(command, &mut payload),
+        Request::Transaction(commit) => {
+            epochkv_kv::encode_part(&commit.create_only_part(), &mut payload)
+        }
+        _ => panic!("unexpected {request:?}"),
+    }
+    let outcome =
+        store.apply_command(&payload, CommandTime::with_first_use(1000, 0), &mut DiscardingSink);
+    let result = outcome.unwrap().into_write_result().unwrap();
+    let Request::Transaction(commit) = request else { return Response::Write(result) };
+    let status = TransactionStatus::from_part_status(result.status);
+    Response::Transaction(commit.create_result(status, [PartAnswer::Result(result)]))
+}
+
+fn put_value(store: &mut Store, value: &'static str, request_id: &str) {
+    let (condition, request_id) = (epochkv_kv::Condition::Always, request_id.to_owned().into());
+    let operation = Operation::Put { value: value.into(), condition, returns_previous: false };
+    execute_request(store, &Request::Write(Command { key: "a".into(), request_id, operation }));
+}
+
+/// Executes all requests on `store` until `future` ends. Returns its output, and the count of round trips.
+async fn serve_until<T>(
+    state: &ListenerState,
+    store: &mut Store,
+    future: impl Future<Output = T>,
+) -> (T, usize) {
+    let (mut future, mut round_trip_count) = (std::pin::pin!(future), 0);
+    loop {
+        if let Ok(output) = tokio::time::timeout(Duration::from_millis(1), &mut future).await {
+            return (output, round_trip_count);
+        }
+        let requests = state.context.node.take_requests();
+        round_trip_count += usize::from(!requests.is_empty());
+        for (request, tag, sink) in requests {
+            sink.send(tag, execute_request(store, &request));
+        }
+    }
+}
+
+/// Executes the scheduler's requests on `store` until it makes a commit, and returns that.
+async fn wait_for_commit(state: &ListenerState, store: &mut Store) -> PendingRequest {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        for (request, tag, sink) in state.context.node.take_requests() {
+            if matches!(request, Request::Transaction(_)) {
+                return PendingRequest(request, tag, sink);
+            }
+            sink.send(tag, execute_request(store, &request));
+        }
+        assert!(Instant::now() < deadline, "the scheduler has made no commit");
+        tokio::task::yield_now().await;
+    }
+}
+
+/// Lets the script under the ID `id` have `conflict_count` conflicts, and loses its next commit, which would set `a` to 21.
+/// Returns that commit.
+async fn lose_commit(
+    client: &mut TestClient<'_>,
+    store: &mut Store,
+    conflict_count: usize,
+) -> Request {
+    put_value(store, "20", "initial");
+    client.send_commands(&[&format!("ONCE id {INCREMENT}")]);
+    for index in 0..conflict_count {
+        let PendingRequest(commit, tag, sink) = wait_for_commit(client.state, store).await;
+        put_value(store, "20", &index.to_string());
+        sink.send(tag, execute_request(store, &commit));
+    }
+    let PendingRequest(commit, tag, sink) = wait_for_commit(client.state, store).await;
+    sink.send(tag, Response::Unknown);
+    assert!(client.wait_for_replies().await.starts_with("-UNKNOWN the write may or may not"));
+    commit
+}
+
+/// Sends `line`, which is no script, and executes its requests on `store`. Returns the reply, and the count of round trips.
+async fn serve_command(
+    client: &mut TestClient<'_>,
+    store: &mut Store,
+    line: &str,
+) -> (String, usize) {
+    let (node, mut round_trip_count) = (&client.state.context.node, 0);
+    let memory = node.get_memory_budget().create_account();
+    let mut requests = client.send_commands(&[line]);
+    while let Some((tag, request)) = requests.pop() {
+        let (mut response, mut chain_count) = (execute_request(store, &request), 0);
+        if let Some(resolve) = client.pipeline.find_resolve(tag).filter(|_| is_conflict(&response))
+        {
+            (response, chain_count) =
+                serve_until(client.state, store, resolve_chain(node, &memory, resolve)).await;
+        }
+        round_trip_count += 1 + chain_count;
+        client.pipeline.handle_response(tag, response, &client.state.cursors, usize::MAX);
+        requests = client.send_commands(&[]);
+    }
+    (client.take_replies(), round_trip_count)
 }
 
 /// Returns the next request of the scheduler, which has only one at a time for a key.
@@ -243,18 +356,86 @@ async fn script_that_was_refused_at_its_timeout_joins_no_commit() {
 
 #[tokio::test]
 async fn conflict_under_once_continues_with_the_derived_id() {
-    let state = create_state();
+    let (state, mut store) = (create_state_at_version(ClusterVersion::V5), Store::new(0));
     let mut client = TestClient::new(&state);
+    let Request::Transaction(commit) = lose_commit(&mut client, &mut store, 2).await else {
+        unreachable!()
+    };
+    assert_eq!(commit.request_id, derive_next_id(&derive_next_id(&"id".into())));
+}
+
+#[tokio::test]
+async fn conflicts_under_once_keep_the_id_and_leave_one_record_without_values() {
+    let (state, mut store) = (create_state(), Store::new(0));
+    let mut client = TestClient::new(&state);
+    put_value(&mut store, "1000", "1000");
     client.send_commands(&[&format!("ONCE id {INCREMENT}")]);
-    let mut request_id = Bytes::from("id");
-    for (read_version, expected) in [(1, None), (2, Some("6".into()))] {
-        wait_for_request(&state).await.answer_read("5", read_version);
-        let commit = wait_for_request(&state).await;
-        assert_eq!(commit.get_commit().request_id, request_id);
-        assert_eq!(commit.answer_commit("5", 2), expected);
-        request_id = derive_next_id(&request_id);
+    wait_for_request(&state).await.answer_read("1000", 1);
+    for value in ["2000", "3000", "4000", "4000"] {
+        let PendingRequest(commit, tag, sink) = wait_for_request(&state).await;
+        assert!(matches!(&commit, Request::Transaction(commit) if commit.request_id == "id"));
+        put_value(&mut store, value, value);
+        sink.send(tag, execute_request(&mut store, &commit));
     }
-    assert_eq!(client.wait_for_replies().await, ":6 ");
+    assert_eq!(client.wait_for_replies().await, ":4001 ");
+    let records = Vec::from_iter(store.iter_backup_items().filter_map(|item| match item.record {
+        epochkv_kv::RestoredRecord::Request { result, .. } => result.previous_value,
+        _ => None,
+    }));
+    assert!(
+        records.len() == 1 && !records[0].windows(4).any(|bytes| bytes == b"4000"),
+        "{records:?}"
+    );
+}
+
+/// The cluster version also rises between the attempts.
+#[tokio::test]
+async fn immediate_retry_after_a_conflict_and_a_lost_commit_applies_once() {
+    for first_version in [ClusterVersion::V5, ClusterVersion::V6] {
+        for is_lost_commit_applied in [false, true] {
+            let (state, mut store) = (create_state_at_version(first_version), Store::new(0));
+            let mut client = TestClient::new(&state);
+            let lost_commit = lose_commit(&mut client, &mut store, 1).await;
+            if is_lost_commit_applied {
+                execute_request(&mut store, &lost_commit);
+            }
+            state.context.node.set_cluster_version(ClusterVersion::V6);
+            assert_eq!(client.send_commands(&[&format!("ONCE id {INCREMENT}")]), []);
+            assert_eq!(serve_until(&state, &mut store, client.wait_for_replies()).await.0, ":21 ");
+            execute_request(&mut store, &lost_commit);
+            assert_eq!(serve_command(&mut client, &mut store, "GET a").await.0, "$2 21 ");
+        }
+    }
+}
+
+#[tokio::test]
+async fn other_command_cancels_the_lost_commit_of_a_script_with_a_conflict() {
+    for version in [ClusterVersion::V5, ClusterVersion::V6] {
+        for (line, expected) in [("GET a", "$2 20 "), ("RESOLVE a id", "cancelled")] {
+            let (state, mut store) = (create_state_at_version(version), Store::new(0));
+            let mut client = TestClient::new(&state);
+            let lost_commit = lose_commit(&mut client, &mut store, 1).await;
+            assert!(serve_command(&mut client, &mut store, line).await.0.contains(expected));
+            execute_request(&mut store, &lost_commit);
+            assert_eq!(store.get(b"a").value, Some("20".into()), "{line} at version {version}");
+        }
+    }
+}
+
+/// At 300 ms each, a command has time for 13 round trips.
+#[tokio::test]
+async fn long_stored_chain_is_resolved_and_retried_in_a_few_round_trips() {
+    let (state, mut store) = (create_state_at_version(ClusterVersion::V5), Store::new(0));
+    let lost_commit = lose_commit(&mut TestClient::new(&state), &mut store, 100).await;
+    execute_request(&mut store, &lost_commit);
+    state.context.node.set_cluster_version(ClusterVersion::V6);
+    let mut client = TestClient::new(&state);
+    let (reply, round_trip_count) = serve_command(&mut client, &mut store, "RESOLVE a id").await;
+    assert!(reply.contains("applied") && round_trip_count <= 8, "{round_trip_count}: {reply}");
+    client.send_commands(&[&format!("ONCE id {INCREMENT}")]);
+    let (reply, round_trip_count) =
+        serve_until(&state, &mut store, client.wait_for_replies()).await;
+    assert!(reply == ":21 " && round_trip_count <= 10, "{round_trip_count}: {reply}");
 }
 
 /// The paused clock makes the commit's time independent of the machine's load.

@@ -97,10 +97,13 @@ impl Pipeline {
                 repeat_response(response)
             }
             (Outcome::Unfinished, Some(commit_id)) => {
+                let client_id = job.calls[0].request_id.as_ref();
                 for key in keys {
-                    // A retry commits under a later ID only after the unresolved one has ended.
-                    self.unresolved_ids.remove_id(key);
-                    self.unresolved_ids.insert_id(key, &commit_id);
+                    self.unresolved_ids.insert_id(
+                        key,
+                        client_id.unwrap_or(&commit_id),
+                        client_id.is_some(),
+                    );
                 }
                 repeat_response(Response::Unknown)
             }

@@ -1,6 +1,6 @@
 use epochkv_kv::{
-    Command, MAX_BATCH_STEP_COUNT, MAX_VALUE_SIZE, Operation, ReadResult, ScanPage,
-    TransactionResult, TransactionStatus, WriteResult, WriteStatus,
+    MAX_BATCH_STEP_COUNT, MAX_VALUE_SIZE, ReadResult, ScanPage, TransactionResult,
+    TransactionStatus, WriteResult, WriteStatus,
 };
 
 use super::super::reads::ReadCommand;
@@ -414,6 +414,23 @@ fn unknown_transaction_is_resolved_on_its_keys_unless_it_is_retried() {
         assert_eq!(deliver_response(&mut pipeline, 1, create_transaction_response()), "+OK\r\n");
         assert_eq!(pipeline.unresolved_ids.get_size(), 0);
     }
+}
+
+#[test]
+fn many_unknown_transactions_under_once_are_not_cancelled_before_their_retries() {
+    let commands: String =
+        (0..2_000).map(|index| format!("once-mset:a{index},b{index} ")).collect();
+    let mut pipeline = create_pipeline(&commands);
+    for tag in take_tags(&mut pipeline) {
+        deliver_response(&mut pipeline, tag, Response::Unknown);
+    }
+    assert_eq!(take_requests(&mut pipeline), []);
+    push_commands(&mut pipeline, &commands);
+    for (tag, request) in take_requests(&mut pipeline) {
+        assert!(matches!(request, Request::Transaction(_)), "{request:?}");
+        deliver_response(&mut pipeline, tag, create_transaction_response());
+    }
+    assert_eq!(pipeline.unresolved_ids.get_size(), 0);
 }
 
 /// Answers the only request, a read-only transaction, with each key as its value. Returns its keys, and the replies.

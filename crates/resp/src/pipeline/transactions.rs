@@ -140,7 +140,8 @@ impl Pipeline {
         let members: Vec<_> = std::iter::once((sequence, 0)).chain(shared_reads).collect();
         let is_deferred = response == Response::Refused(Refusal::Overloaded);
         for &(member, _) in &members {
-            for key in self.commands.get_task(member).get_keys() {
+            let task = self.commands.get_task(member);
+            for key in task.get_keys() {
                 let queue = self.key_queues.get_mut(key).expect("a reserved key has a queue");
                 queue.submission = None;
                 if !(is_deferred && queue.sequences[0] == sequence) {
@@ -148,7 +149,9 @@ impl Pipeline {
                 }
                 if let Some(request_id) = &request_id {
                     match &response {
-                        Response::Unknown => self.unresolved_ids.insert_id(key, request_id),
+                        Response::Unknown => {
+                            self.unresolved_ids.insert_id(key, request_id, task.has_client_id())
+                        }
                         // Any other status can come from the record on a key that the earlier request with this ID lacks.
                         Response::Transaction(TransactionResult {
                             status: TransactionStatus::Applied | TransactionStatus::Aborted,

@@ -40,6 +40,11 @@ pub struct Keyspace {
 }
 
 impl Entry {
+    fn new(key: Bytes, state: ReadResult) -> Self {
+        let (read_version, was_present) = (state.version, state.value.is_some());
+        Self { key, read_version, was_present, state, expiry: Expiry::Keep }
+    }
+
     fn is_changed(&self) -> bool {
         self.state.version != self.read_version && (self.was_present || self.state.value.is_some())
     }
@@ -74,14 +79,18 @@ impl Entry {
 impl Keyspace {
     /// Returns the copy of the ascending `keys`, which have `states`.
     pub fn new(keys: &[Bytes], states: impl IntoIterator<Item = ReadResult>) -> Self {
-        let entries = keys.iter().zip(states).map(|(key, state)| Entry {
-            key: key.clone(),
-            read_version: state.version,
-            was_present: state.value.is_some(),
-            state,
-            expiry: Expiry::Keep,
-        });
+        let entries = keys.iter().zip(states).map(|(key, state)| Entry::new(key.clone(), state));
         Self { entries: entries.collect(), unix_ms: 0 }
+    }
+
+    /// Takes a later read of the key at `index`, which has found `state`.
+    pub fn replace_state(&mut self, index: usize, state: ReadResult) {
+        self.entries[index] = Entry::new(self.entries[index].key.clone(), state);
+    }
+
+    /// Returns whether the commit changes a key.
+    pub fn has_changes(&self) -> bool {
+        self.entries.iter().any(Entry::is_changed)
     }
 
     /// Returns whether a command has written a key. That includes an absent key that was created and deleted again.
@@ -108,9 +117,11 @@ impl Keyspace {
         changed_entries.filter_map(|entry| entry.state.value.as_ref()).map(Bytes::len).sum()
     }
 
-    /// Iterates over each key, with the operation that checks its version and stores its change.
-    pub fn iter_commit_operations(&self) -> impl Iterator<Item = (&Bytes, Operation)> {
-        self.entries.iter().map(|entry| (&entry.key, entry.create_commit_operation()))
+    /// Iterates over each key, with its read version and the operation that checks that and stores its change.
+    pub fn iter_commit_operations(&self) -> impl Iterator<Item = (&Bytes, u64, Operation)> {
+        self.entries
+            .iter()
+            .map(|entry| (&entry.key, entry.read_version, entry.create_commit_operation()))
     }
 
     /// Executes `command`, a name and its arguments, and returns the reply that Redis gives. An error means that Redis

@@ -12,24 +12,29 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochkv_kv::{TransactionResult, TransactionStatus, WriteStatus};
-use epochkv_node::{Refusal, Request, Response};
+use epochkv_kv::{ReceiptKind, TransactionResult, TransactionStatus, WriteStatus};
+use epochkv_node::{ClusterVersion, Refusal, Request, Response};
 use epochkv_runtime::{Awaited, ClientMemory, NodeHandle};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
+use super::chain::skip_conflicts;
 use super::command::ScriptCall;
-use super::commit::{CommitLayout, convert_read_response, create_read_request};
+use super::commit::{
+    CommitLayout, convert_read_response, create_read_request, create_refusal_commit,
+    find_conflicting_keyspace, has_used_request_id,
+};
 use super::executor::{Execution, Lane, execute_jobs};
 use super::job::{Job, Outcome};
 use super::keyspace::Keyspace;
-use super::receipt::{Receipt, derive_next_id, find_stored_reply};
+use super::receipt::{Receipt, find_stored_reply};
 use super::values::ScriptReply;
 use crate::reply::Reply;
 use crate::task::generate_request_id;
@@ -52,7 +57,7 @@ struct Member {
     sender: oneshot::Sender<Outcome>,
     /// Whether the job arrived before the request that has read the runner's `keyspace`.
     precedes_read: bool,
-    /// Under `ONCE`, the ID of the next commit, once an earlier one has aborted.
+    /// Under `ONCE`, the ID of the next commit, once an earlier one has used up the client's.
     derived_id: Option<Bytes>,
 }
 
@@ -186,8 +191,22 @@ impl Runner {
         let response = self.execute_request(request, &memory).await;
         match convert_read_response(&self.keys, response) {
             Ok(keyspace) => self.keyspace = Some(keyspace),
-            Err(refusal) => (self.members.drain(..))
-                .for_each(|member| member.send_outcome(Outcome::Refused(refusal.clone()))),
+            Err(refusal) => self.refuse_members(refusal).await,
+        }
+    }
+
+    /// Ends all `members`, whose read has got `refusal`.
+    async fn refuse_members(&mut self, refusal: Refusal) {
+        let mut recorded_members = Vec::new();
+        for member in self.members.drain(..) {
+            match (&refusal, &member.get_first_call().request_id) {
+                // An earlier attempt may have applied while the values were smaller, so the request record decides.
+                (Refusal::Invalid(reason), Some(_)) => recorded_members.push((member, reason)),
+                _ => member.send_outcome(Outcome::Refused(refusal.clone())),
+            }
+        }
+        for (member, reason) in recorded_members {
+            self.commit_once(member, &create_refusal_reply(format!("ERR {reason}")), None).await;
         }
     }
 
@@ -225,9 +244,9 @@ impl Runner {
         }
         self.members.extend(late_members.into_iter().chain(members));
         if is_under_once && let Some((member, replies)) = participants.pop() {
-            self.commit_once(member, replies, changed_keyspace, &keyspace).await;
+            self.commit_once(member, &replies[0], Some((keyspace, &changed_keyspace))).await;
         } else if !participants.is_empty() {
-            self.commit_shared(participants, &changed_keyspace).await;
+            self.commit_shared(participants, keyspace, &changed_keyspace).await;
         }
     }
 
@@ -262,15 +281,29 @@ impl Runner {
         }
     }
 
-    async fn commit_shared(&mut self, participants: Participants, keyspace: &Keyspace) {
+    /// Returns whether the cluster version permits [`CommitLayout::Validating`].
+    fn supports_validation(&self) -> bool {
+        self.scheduler.node.get_cluster_version() >= ClusterVersion::V6
+    }
+
+    /// Commits the calls of `participants`, which have changed `read_keyspace` to `keyspace`.
+    async fn commit_shared(
+        &mut self,
+        participants: Participants,
+        read_keyspace: Keyspace,
+        keyspace: &Keyspace,
+    ) {
         let request_id = generate_request_id(self.scheduler.node.get_request_id_time_ms());
         let (mut members, replies): (Vec<_>, Vec<_>) = participants.into_iter().unzip();
         if !members.iter().all(|member| member.job.begin_commit(&request_id)) {
             return self.requeue_members(members.into_iter());
         }
         members.iter_mut().for_each(|member| member.precedes_read = true);
-        let layout = CommitLayout::new(self.keys.len(), false, self.yield_count > 0);
-        let request = Request::Transaction(layout.create_commit(keyspace, request_id, None));
+        let (receipt, expects_conflict) = (Receipt::default(), self.yield_count > 0);
+        let is_validating = expects_conflict && self.supports_validation();
+        let layout =
+            if is_validating { CommitLayout::Validating(&receipt) } else { CommitLayout::Plain };
+        let request = Request::Transaction(layout.create_commit(keyspace, request_id));
         let start_time = Instant::now();
         match self.execute_request(request, &members[0].memory).await {
             Response::Transaction(TransactionResult {
@@ -288,7 +321,8 @@ impl Runner {
                 operations,
             }) => {
                 self.yield_count = CONTENDED_COMMIT_COUNT;
-                self.keyspace = layout.find_keyspace(&self.keys, &operations);
+                self.keyspace =
+                    find_conflicting_keyspace(read_keyspace, &operations).filter(|_| is_validating);
                 self.requeue_members(members.into_iter());
             }
             Response::Refused(refusal) => {
@@ -298,27 +332,41 @@ impl Runner {
         }
     }
 
-    /// Commits the one call of `member`, which has changed `read_keyspace` to `keyspace`. It stores the reply, also without a change.
+    /// Commits the one call of `member`, and stores its `reply`, also without a change. `keyspaces` are those before and after
+    /// its run, if it has had one.
     async fn commit_once(
         &mut self,
         mut member: Member,
-        replies: Vec<ScriptReply>,
-        mut keyspace: Keyspace,
-        read_keyspace: &Keyspace,
+        reply: &ScriptReply,
+        keyspaces: Option<(Keyspace, &Keyspace)>,
     ) {
-        let call = member.get_first_call();
-        let receipt = Receipt::new(call, &replies[0]).unwrap_or_else(|error| {
-            keyspace = read_keyspace.clone();
-            let reply = ScriptReply::Error(format!("{error}; the script has had no effect"));
-            Receipt::new(call, &reply).expect("an error fits in a receipt")
-        });
+        let (call, is_validating) = (member.get_first_call(), self.supports_validation());
+        let create_receipt = |reply: &ScriptReply, keyspace: Option<&Keyspace>| {
+            let kind = match keyspace.is_some_and(Keyspace::has_changes) {
+                _ if !is_validating => ReceiptKind::Chained,
+                true => ReceiptKind::Changed,
+                false => ReceiptKind::Unchanged,
+            };
+            Receipt::new(call, kind, reply)
+        };
+        let (read_keyspace, keyspace) = keyspaces.unzip();
+        let (receipt, keyspace) = match create_receipt(reply, keyspace) {
+            Ok(receipt) => (receipt, keyspace),
+            Err(error) => {
+                let receipt = create_receipt(&create_refusal_reply(error), None);
+                (receipt.expect("an error fits in a receipt"), read_keyspace.as_ref())
+            }
+        };
         let request_id = (member.derived_id.clone().or_else(|| call.request_id.clone()))
             .expect("the call is under ONCE");
         if !member.job.begin_commit(&request_id) {
             return;
         }
-        let layout = CommitLayout::new(self.keys.len(), true, member.derived_id.is_some());
-        let commit = layout.create_commit(&keyspace, request_id.clone(), Some(&receipt));
+        let layout = if is_validating { CommitLayout::Validating } else { CommitLayout::Chained };
+        let commit = match keyspace {
+            Some(keyspace) => layout(&receipt).create_commit(keyspace, request_id.clone()),
+            None => create_refusal_commit(&self.keys, request_id.clone(), &receipt),
+        };
         let result = match self.execute_request(Request::Transaction(commit), &member.memory).await
         {
             Response::Transaction(result) => result,
@@ -333,10 +381,15 @@ impl Runner {
                 ))]);
             }
             TransactionStatus::Aborted => {
-                // The results can be those that an earlier attempt has stored, so no job may take them for a read.
-                self.members.iter_mut().for_each(|other| other.precedes_read = false);
-                self.keyspace = layout.find_keyspace(&self.keys, &result.operations);
-                member.derived_id = Some(derive_next_id(&request_id));
+                if has_used_request_id(&result.operations) {
+                    let (node, key) = (&self.scheduler.node, &self.keys[0]);
+                    member.derived_id =
+                        Some(skip_conflicts(node, &member.memory, key, request_id).await);
+                } else {
+                    self.keyspace = read_keyspace.and_then(|keyspace| {
+                        find_conflicting_keyspace(keyspace, &result.operations)
+                    });
+                }
                 return self.requeue_members([member].into_iter());
             }
             TransactionStatus::Cancelled => WriteStatus::Cancelled,
@@ -346,6 +399,10 @@ impl Runner {
         let error = find_status_error(status).expect("a status of the request ID is an error");
         member.send_outcome(Outcome::Replies(vec![error]));
     }
+}
+
+fn create_refusal_reply(error: impl Display) -> ScriptReply {
+    ScriptReply::Error(format!("{error}; the script has had no effect"))
 }
 
 fn refuse_commit(member: Member, refusal: Refusal) {

@@ -1,0 +1,73 @@
+//! Ends a pipeline of go-redis before that library sends it again.
+//!
+//! go-redis has one timeout for sending a pipeline and one for all its replies, of 3 s each. After either it sends the whole
+//! pipeline again, and the writes without a request ID apply again. So in a pipeline with such a write, every command counts as
+//! having arrived with the first one, and those that the node reads after half of the request timeout are refused. The rest of
+//! the time is for the admitted commands, and for the errors.
+//!
+//! It sends a pipeline only after all replies to the previous one. Other libraries stream commands, and have no such timeout.
+
+use std::time::{Duration, Instant};
+
+/// The cause of a refusal.
+pub const CUT_OFF: &str =
+    "go-redis would resend a pipeline that takes this long; split it, or use ONCE";
+
+/// The default value is that of a connection without a pipeline.
+#[derive(Debug, Default)]
+pub struct ResendGuard {
+    started_at: Option<Instant>,
+    has_write_without_id: bool,
+    /// Whether the further commands of the pipeline are refused.
+    is_cut_off: bool,
+    /// Whether all commands that have reached the socket are answered.
+    is_answered: bool,
+}
+
+impl ResendGuard {
+    /// Notes a command that is read at `now`.
+    pub fn record_command(&mut self, now: Instant, request_timeout: Duration) {
+        // Refusals are faster than the network, so the rest of a pipeline can follow an empty socket.
+        let may_continue = self.is_cut_off
+            && self.started_at.is_some_and(|start| now < start + request_timeout * 3 / 4);
+        if std::mem::take(&mut self.is_answered) && !may_continue {
+            *self = Self::default();
+        }
+        self.started_at.get_or_insert(now);
+    }
+
+    /// Notes a write without a request ID. Returns the start of the pipeline, if it has had none.
+    pub fn record_write_without_id(&mut self) -> Option<Instant> {
+        self.started_at.filter(|_| !std::mem::replace(&mut self.has_write_without_id, true))
+    }
+
+    /// Notes that a command has not been admitted by `now`.
+    pub fn record_waiting_command(&mut self, now: Instant, request_timeout: Duration) {
+        self.is_cut_off |= self.find_cutoff_time(request_timeout).is_some_and(|time| time <= now);
+    }
+
+    pub fn record_answered_input(&mut self) {
+        self.is_answered = true;
+    }
+
+    /// Returns whether [`Self::record_answered_input`] is outstanding.
+    pub fn has_open_pipeline(&self) -> bool {
+        self.started_at.is_some() && !self.is_answered
+    }
+
+    /// Returns the time at which the next command counts as having arrived, if that is not the present.
+    pub fn find_arrival_time(&self) -> Option<Instant> {
+        self.started_at.filter(|_| self.has_write_without_id)
+    }
+
+    /// Returns the time from which a waiting command cuts the pipeline off.
+    pub fn find_cutoff_time(&self, request_timeout: Duration) -> Option<Instant> {
+        let start_time =
+            self.find_arrival_time().filter(|_| !self.is_cut_off && !self.is_answered)?;
+        Some(start_time + request_timeout / 2)
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+}

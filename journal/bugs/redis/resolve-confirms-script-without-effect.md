@@ -1,0 +1,18 @@
+# `RESOLVE` said `applied` for a script without effect
+
+Found by an independent test of the clients, by a model.
+
+**Symptom.** A script under `ONCE` set a key and then exceeded its CPU time. The key stayed absent, but `RESOLVE` said `applied`, and `epochkv resolve` exited with 0. So did a script that returned "sold out".
+
+**Cause.** Every run under `ONCE` commits, to store its reply, and a resolve reported the status of that commit.
+
+**Fix.** The receipt on each key says whether the script has changed any key, and both frontends report `aborted` if not. See [the design](../../script-request-records.md).
+
+A record from below cluster version 6 lacks that fact. It is `aborted` only on the script's first key, if that is unchanged and the stored reply is one of the node's refusals. Otherwise it stays `applied`, and a retry gets the reply.
+
+## Record
+
+- Class: A
+- State: Fixed for records of cluster version 6
+- Test: `script_is_resolved_as_applied_on_each_key_exactly_if_it_has_changed_one`
+- Cost of the fix: A script that succeeds without a write is resolved as `aborted`
