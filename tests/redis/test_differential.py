@@ -71,6 +71,12 @@ LUA_EXPRESSIONS = [
     *("{pcall(redis.call, 'get')}", "{pcall(error, 'a')}", "{xpcall(error, type)}"),
     *("error('a')", "error({err = 'CODE a'})", "nil + 1", "1 +", "{KEYS, ARGV, _G.ARGV}"),
     *("('ab'):rep(3)", "('ab'):rep(-1)", "('%5.2f|%q'):format(1, 'a')", "{unpack({1, 2, 3}, 2)}"),
+    *(
+        "{math.max(1, nil)}",
+        "{string.format('%d', 'a')}",
+        "{pairs(nil)}",
+        "{string.find(nil, 'a')}",
+    ),
     *("math.floor(7.5) + math.max(1, 2)", "math.random(4, 4)", "table.concat({1, 'b'}, ',')"),
     "(function(t) table.insert(t, 1, 5) table.insert(t, 0) table.sort(t) return t end)({3, 4})",
     "(function(t) return {table.remove(t, 1), table.remove(t), t, table.remove({})} end)({1,2,3})",

@@ -38,6 +38,11 @@ FORBIDDEN_SCRIPTS = [
     ("pcall(redis.pcall, 'GET', 'undeclared')", "not in KEYS"),
     ("redis.pcall('HSET', KEYS[1], 'a', 1)", "unknown command"),
     ("redis.pcall('SCAN', 0)", "inside a script"),
+    *(
+        (f"local text = ('0'):rep(2^23) pcall({call}{', text' * 5})", "max_argument_size")
+        for call in ["math.max", "math.min", "string.char", "string.format, ('%d'):rep(5)"]
+    ),
+    ("pcall(string.format, '%s!', ('a'):rep(2^24))", MEMORY_LIMIT),
     ("leaked = 1", "readonly table"),
     ("string.find = nil", "readonly table"),
     ("pcall(rawset, _G, 'leaked', 1)", "readonly table"),

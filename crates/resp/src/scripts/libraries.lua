@@ -4,11 +4,12 @@
 -- bound is replaced here. A replacement converts its arguments, and raises errors, exactly where the one in Redis does.
 -- Anything else that it cannot do ends the script without effect, through `host.abort`.
 local host = ...
-local error, select, type, tonumber, rawget, rawset = error, select, type, tonumber, rawget, rawset
+local error, pcall, select, type, tonumber, rawget, rawset = error, pcall, select, type, tonumber, rawget, rawset
 local sub, concat, floor, max, raw_unpack = string.sub, table.concat, math.floor, math.max, unpack
 
 local MAX_UNPACK_COUNT = 7900
 local MAX_INDEX = 2 ^ 30
+local MAX_ARGUMENT_SIZE = 2 ^ 25
 
 local function copy_fields(source, names, target)
   for name in string.gmatch(names, "%S+") do
@@ -58,8 +59,33 @@ local function narrow_integer(integer)
   return integer < 2 ^ 31 and integer or integer - 2 ^ 32
 end
 
-local safe_string = copy_fields(string, "byte char format len lower reverse sub upper", {})
+-- Returns `library[name]` with a limit on the total size of its arguments. That C function parses any count of strings as
+-- numbers, and the memory limit counts a repeated string only once.
+local function limit_argument_size(library, name)
+  local original = library[name]
+  return function(...)
+    local argument_count = select("#", ...)
+    if argument_count > 2 then
+      local arguments, size = { ... }, 0
+      for index = 1, argument_count do
+        size = size + (type(arguments[index]) == "string" and #arguments[index] or 0)
+      end
+      if size > MAX_ARGUMENT_SIZE then
+        host.abort("argument_size " .. size .. " of '" .. name .. "' exceeds max_argument_size " .. MAX_ARGUMENT_SIZE)
+      end
+    end
+    -- An error gets the function's name and the script's line, as it does without this wrapper.
+    local is_success, result = pcall(original, ...)
+    if not is_success then
+      error(string.gsub(result, "to '%?'", "to '" .. name .. "'"), result == "not enough memory" and 0 or 2)
+    end
+    return result
+  end
+end
 
+local safe_string = copy_fields(string, "byte len lower reverse sub upper", {})
+
+safe_string.char, safe_string.format = limit_argument_size(string, "char"), limit_argument_size(string, "format")
 safe_string.dump = create_unsupported_function("string.dump")
 
 function safe_string.rep(text, count)
@@ -257,9 +283,9 @@ end
 
 local safe_math = copy_fields(
   math,
-  [[abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log log10 max min mod modf pi pow rad
+  [[abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log log10 mod modf pi pow rad
     sin sinh sqrt tan tanh]],
-  {}
+  { max = limit_argument_size(math, "max"), min = limit_argument_size(math, "min") }
 )
 
 function safe_math.randomseed(seed)
