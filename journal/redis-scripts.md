@@ -71,6 +71,8 @@ Four connections sent pipelines of 100 scripts that loop or allocate without end
 alone, but one of about 8,400 took 710 ms. That fits a short script that was charged 2 ms, and then waited behind three loops; the cause was not confirmed. A run that exceeds the short time now
 gets a second try on a new interpreter. The maximum of four further runs of 5 s was 16 to 40 ms before that change, and 19 to 67 ms after it, so no gain was measured.
 
+[Agreement with Redis, and the CPU limit](script-compatibility.md) were revised later.
+
 ## Not built
 
 - Scripts inside `MULTI`, and `cjson`, `cmsgpack`, `struct` and `bit`.

@@ -356,10 +356,14 @@ mod tests {
     use super::*;
     use crate::scripts::ScriptCache;
 
-    /// Returns whether `count` comparisons of 16 MB exceed `cpu_time`, and the CPU time that they take.
-    fn run_comparisons(count: usize, cpu_time: Duration) -> (bool, Duration) {
-        let source =
-            format!("local text = ('\\0'):rep(16e6) {}", "if text < text then end ".repeat(count));
+    /// Returns whether `count` comparisons of 8 MB, behind `padding_count` fast instructions, exceed `cpu_time`. Also returns
+    /// the CPU time that they take.
+    fn run_comparisons(padding_count: usize, count: usize, cpu_time: Duration) -> (bool, Duration) {
+        let source = format!(
+            "local text, padding = ('\\0'):rep(8e6) {} {}",
+            "padding = 1 ".repeat(padding_count),
+            "if text < text then end ".repeat(count)
+        );
         let call = ScriptCall {
             script: ScriptCache::default().insert_source(&source.into()).unwrap(),
             arguments: Vec::new(),
@@ -379,9 +383,12 @@ mod tests {
     /// Lua compares strings with two library calls for each zero byte, within one instruction.
     #[test]
     fn slow_instructions_end_near_the_cpu_limit() {
-        let (_, comparison_time) = run_comparisons(1, Duration::from_secs(600));
-        let (is_exceeded, used_time) = run_comparisons(100, comparison_time);
-        assert!(is_exceeded);
-        assert!(used_time < 8 * comparison_time, "{used_time:?} at a limit of {comparison_time:?}");
+        let (_, cpu_time) = run_comparisons(0, 2, Duration::from_secs(600));
+        // The count of instructions alone would call the hook in time for some of these.
+        for padding_count in [0, 16, 32, 48] {
+            let (is_exceeded, used_time) = run_comparisons(padding_count, 200, cpu_time);
+            assert!(is_exceeded);
+            assert!(used_time < 6 * cpu_time, "{used_time:?} at a limit of {cpu_time:?}");
+        }
     }
 }
