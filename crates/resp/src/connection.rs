@@ -12,7 +12,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use epochkv_frontend::read_ahead::extend_sparse_page;
 use epochkv_frontend::{ClientConnection, ConnectionActivity};
 use epochkv_kv::Command;
-use epochkv_node::{Request, Response};
+use epochkv_node::{ClusterVersion, Request, Response};
 use epochkv_runtime::{
     Awaited, CONNECTION_ALLOWANCE, Charge, ClientMemory, NodeHandle, REQUEST_OVERHEAD, Submitter,
 };
@@ -319,7 +319,15 @@ impl<'a> Connection<'a> {
             unix_ms: node.get_request_id_time_ms(),
             supports_batches: node.supports_batches(),
         };
-        self.pipeline.take_requests(options, now)
+        let mut requests = self.pipeline.take_requests(options, now);
+        for (_, request) in &mut requests {
+            if let Request::Transaction(transaction) = request
+                && node.get_cluster_version() >= ClusterVersion::V6
+            {
+                transaction.mark_lifetimes();
+            }
+        }
+        requests
     }
 
     fn find_deadline(&self, now: Instant) -> Option<Instant> {

@@ -1,6 +1,7 @@
-//! What a retry and a resolve report about a script under `ONCE`.
+//! What a retry and a resolve report about a script under `ONCE`, and about other internal results.
 
 use super::node::TestNode;
+use super::resp_transactions::execute_transaction;
 
 #[test]
 fn script_is_resolved_as_applied_on_each_key_exactly_if_it_has_changed_one() {
@@ -68,4 +69,25 @@ fn retry_gets_the_original_reply_although_the_keys_are_too_large_to_read() {
     client.assert_replies(&[("DEL 8", ":1")]);
     assert_eq!(client.execute(&create_command("second")), error);
     client.assert_replies(&[("GET count", "1")]);
+}
+
+/// The value `\0` has the bytes of an unlimited lifetime.
+#[test]
+fn resolve_reports_no_encoded_deadline_as_a_value() {
+    let node = TestNode::start("");
+    let mut client = node.connect_resp();
+    assert_eq!(client.execute(&["SET", "a", "\0"]), "+OK");
+    for _ in 0..2 {
+        let commands = ["TTL a", "GET a", "TTL b", "SET a 1 EXAT 4102444800", "EXPIRETIME a"];
+        let reply = execute_transaction(&mut client, &commands, "ONCE id EXEC");
+        assert_eq!(reply, "*5 :-1 \0 :-2 +OK :4102444800");
+    }
+    for (key, expected) in [("a", &["$-1", "$-1", "\0", "$-1", "$-1"][..]), ("b", &["$-1"; 2])] {
+        let reply = client.execute(&["RESOLVE", key, "id"]);
+        let fields = reply.split("previous_value ").skip(1);
+        assert!(
+            fields.filter_map(|field| field.split(' ').next()).eq(expected.iter().copied()),
+            "{reply}"
+        );
+    }
 }

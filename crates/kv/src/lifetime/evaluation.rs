@@ -21,7 +21,8 @@ pub(crate) fn evaluate_lifetime_operation<'a>(
 ) -> (WriteResult, Option<KeyRecord<'a>>) {
     let mut result = describe_state(WriteStatus::Applied, state);
     result.previous_value = match operation {
-        LifetimeOperation::GetLifetime => {
+        LifetimeOperation::GetLifetime | LifetimeOperation::GetMarkedLifetime => {
+            result.counter = (*operation == LifetimeOperation::GetMarkedLifetime).then_some(0);
             let bytes = postcard::to_extend(&state.lifetime, Vec::new());
             Some(bytes.expect("encoding to a Vec cannot fail").into())
         }
@@ -60,7 +61,9 @@ fn compute_content<'a>(
     // An earlier deadline is another write's, whose duration may still run.
     let has_passed = |passed_ms| current.is_some_and(|deadline| deadline.unix_ms == passed_ms);
     Ok(Some(match operation {
-        LifetimeOperation::GetLifetime | LifetimeOperation::StoreReceipt { .. } => return Ok(None),
+        LifetimeOperation::GetLifetime
+        | LifetimeOperation::GetMarkedLifetime
+        | LifetimeOperation::StoreReceipt { .. } => return Ok(None),
         &LifetimeOperation::ValidateRead { version, .. } => {
             return require(version == state.version, WriteStatus::ConditionFailed).map(|()| None);
         }

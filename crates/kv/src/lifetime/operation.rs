@@ -121,6 +121,9 @@ pub enum LifetimeOperation {
         /// As for `StoreReceipt`.
         receipt: Bytes,
     },
+    /// Since cluster version 6, in a transaction that writes: like [`Self::GetLifetime`], and with the same fingerprint. Its
+    /// result also has a `counter`, which tells a resolve that `previous_value` is no value of the key.
+    GetMarkedLifetime,
 }
 
 impl From<LifetimeOperation> for Operation {
@@ -157,7 +160,7 @@ impl Operation {
 impl LifetimeOperation {
     /// Returns whether this operation never changes the key.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::GetLifetime)
+        matches!(self, Self::GetLifetime | Self::GetMarkedLifetime)
     }
 
     /// Returns whether a transaction that starts with this operation has only its fingerprint, because a retry cannot
@@ -174,6 +177,7 @@ impl LifetimeOperation {
         matches!(
             self,
             Self::GetLifetime
+                | Self::GetMarkedLifetime
                 | Self::StoreReceipt { .. }
                 | Self::ValidateRead { .. }
                 | Self::Put { returns_previous: true, .. }
@@ -211,6 +215,7 @@ impl LifetimeOperation {
         match &mut operation {
             Self::ReturnHold { value_hash, .. } => *value_hash = None,
             Self::StoreReceipt { receipt, .. } => receipt.clear(),
+            Self::GetMarkedLifetime => operation = Self::GetLifetime,
             &mut Self::ValidateRead { call_hash, .. } => {
                 operation = Self::StoreReceipt { call_hash, receipt: Bytes::new() }
             }
@@ -233,6 +238,7 @@ impl LifetimeOperation {
             | Self::ReturnHold { hold_id, .. } => [0, hold_id.len()],
             Self::SetExpiry { .. }
             | Self::GetLifetime
+            | Self::GetMarkedLifetime
             | Self::DeleteIfPresent
             | Self::CorrectDeadline { .. }
             | Self::Expire { .. } => [0, 0],

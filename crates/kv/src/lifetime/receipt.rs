@@ -1,5 +1,5 @@
 //! The results of [`StoreReceipt`](crate::LifetimeOperation::StoreReceipt) and
-//! [`ValidateRead`](crate::LifetimeOperation::ValidateRead), and what a resolve reports for them.
+//! [`ValidateRead`](crate::LifetimeOperation::ValidateRead), and how a resolve omits such internal results.
 
 use crate::transaction::PartResultWriter;
 use crate::{ReadResult, WriteResult, WriteStatus};
@@ -58,23 +58,31 @@ impl WriteResult {
     /// Returns what a client gets for this result of a resolve, which is no [conflict](Self::is_script_conflict).
     ///
     /// The record of a script keeps only the write or check of this key, because the script's reply can hold values of keys
-    /// that the client may not read. It is aborted if the script has changed no key.
-    pub fn into_resolution(self) -> Self {
-        let results = self.decode_operation_results().unwrap_or_default();
-        let [first, .., last] = &results[..] else { return self };
-        let has_effect = match first.find_receipt() {
-            None => return self,
-            Some((ReceiptKind::Changed, _)) => true,
-            Some((ReceiptKind::Unchanged, _)) => false,
-            Some((ReceiptKind::Chained, reply)) => {
-                let is_refusal =
-                    reply.first() == Some(&ERROR_REPLY_TAG) && reply.ends_with(REFUSAL_SUFFIX);
-                last.version != first.version || !is_refusal
-            }
-        };
-        let status = if has_effect { self.status } else { WriteStatus::ConditionFailed };
+    /// that the client may not read. It is aborted if the script has changed no key. An encoded lifetime is omitted too.
+    pub fn into_resolution(mut self) -> Self {
+        let Some(results) = self.decode_operation_results() else { return self };
+        let mut results = &results[..];
+        if let [first, .., last] = results
+            && let Some((kind, reply)) = first.find_receipt()
+        {
+            let is_refusal =
+                reply.first() == Some(&ERROR_REPLY_TAG) && reply.ends_with(REFUSAL_SUFFIX);
+            let has_effect = match kind {
+                ReceiptKind::Changed => true,
+                ReceiptKind::Unchanged => false,
+                ReceiptKind::Chained => last.version != first.version || !is_refusal,
+            };
+            self.status = if has_effect { self.status } else { WriteStatus::ConditionFailed };
+            results = std::slice::from_ref(last);
+        }
         let mut writer = PartResultWriter::default();
-        writer.push_result(last.clone());
-        writer.finish_result(Self { status, ..self })
+        for mut result in results.iter().cloned() {
+            if result.previous_value.is_some() && (result.counter.is_some() || !result.was_present)
+            {
+                (result.previous_value, result.counter) = (None, None);
+            }
+            writer.push_result(result);
+        }
+        writer.finish_result(self)
     }
 }

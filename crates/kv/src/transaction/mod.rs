@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::codec::Writer;
 use crate::payload::compute_operation_fingerprint;
 use crate::validation::validate_request_id_size;
-use crate::{Command, InvalidCommand, Operation, validate_key};
+use crate::{Command, InvalidCommand, LifetimeOperation, Operation, validate_key};
 pub use answer::{
     MAX_TRANSACTION_RESULT_BYTES, OperationResult, PartAnswer, TransactionResult, TransactionStatus,
 };
@@ -65,6 +65,19 @@ impl Transaction {
             || self.operations.iter().any(|item| item.operation.returns_value())
     }
 
+    /// Marks the lifetimes that the request records will hold; see [`LifetimeOperation::GetMarkedLifetime`]. It needs cluster
+    /// version 6.
+    pub fn mark_lifetimes(&mut self) {
+        if self.is_read_only() {
+            return;
+        }
+        for item in &mut self.operations {
+            if item.operation.find_lifetime_operation() == Some(&LifetimeOperation::GetLifetime) {
+                item.operation = LifetimeOperation::GetMarkedLifetime.into();
+            }
+        }
+    }
+
     /// Returns the total size of the request ID, the keys and the values, in bytes.
     pub fn get_size(&self) -> usize {
         let sizes = self.operations.iter().map(|item| item.key.len() + item.operation.get_size());
@@ -113,7 +126,7 @@ impl Transaction {
     /// Returns the hash that tells a retry from another request with the same ID. It is part of the disk format.
     fn compute_fingerprint(&self) -> u64 {
         let first = self.operations[0].operation.find_lifetime_operation();
-        let is_identified = first.is_some_and(crate::LifetimeOperation::identifies_transaction);
+        let is_identified = first.is_some_and(LifetimeOperation::identifies_transaction);
         let operations = if is_identified { &self.operations[..1] } else { &self.operations };
         let mut bytes = Vec::new();
         for TransactionOperation { key, operation, is_required } in operations {

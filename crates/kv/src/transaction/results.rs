@@ -5,7 +5,7 @@
 //! - `status` is `Applied`, or `ConditionFailed` for an aborted transaction;
 //! - `counter` is the count of the part's operations, and `previous_value` is the encoding of their results.
 //!
-//! No other result has both of these fields. A value that repeats the last long one is encoded once.
+//! No other result of a command has both of these fields. A value that repeats the last long one is encoded once.
 
 use bytes::Bytes;
 use smallvec::SmallVec;

@@ -308,3 +308,13 @@ fn resolution_of_a_record_of_version_5_omits_the_reply_and_reports_a_refusal() {
         assert_eq!(operations[0].previous_value, None);
     }
 }
+
+#[test]
+fn retry_with_a_marked_lifetime_gets_the_record_of_version_5() {
+    let operations = [("a", create_add(1)), ("a", LifetimeOperation::GetLifetime.into())];
+    let (mut transaction, mut store) = (create_transaction("id", operations), Store::new(0));
+    let outcome = apply_item(&mut store, LogItem::Part(transaction.create_only_part()));
+    transaction.mark_lifetimes();
+    assert_eq!(transaction.operations[1].operation, LifetimeOperation::GetMarkedLifetime.into());
+    assert_eq!(apply_item(&mut store, LogItem::Part(transaction.create_only_part())), outcome);
+}

@@ -348,7 +348,7 @@ impl VersionedContent for LifetimeOperation {
             | Self::Expire { .. }
             | Self::StoreReceipt { .. }
             | Self::CorrectDeadline { .. } => ClusterVersion::V5,
-            Self::ValidateRead { .. } => ClusterVersion::V6,
+            Self::ValidateRead { .. } | Self::GetMarkedLifetime => ClusterVersion::V6,
         }
     }
 }

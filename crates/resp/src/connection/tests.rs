@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use epochkv_frontend::FrontendContext;
 use epochkv_frontend::connection_table::ConnectionTable;
 use epochkv_kv::{Operation, ScanPage, WriteResult, WriteStatus};
-use epochkv_node::{ClusterVersion, Refusal};
+use epochkv_node::Refusal;
 use epochkv_runtime::{MemoryBudget, ResponseSink};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;

@@ -1,0 +1,17 @@
+# A resolve reported an encoded deadline as the key's value
+
+Found by an independent test of the clients, by a model.
+
+**Symptom.** After `MULTI`, `ONCE id INCR k`, `TTL k` and `EXEC`, every kind of resolve gave the second operation a previous value that the key never had.
+
+**Cause.** The read of a lifetime returns its encoding in `previous_value`. Only the reply to `TTL` decoded that, and a stored result does not name its operation.
+
+**Fix.** At cluster version 6 a transaction that writes uses `GetMarkedLifetime`, whose result has a marker, and a resolve omits the bytes. Recognizing them by their encoding was rejected: the value `\0` has the bytes of an unlimited lifetime.
+For the same reason, a record from below version 6 still shows them, unless the key was absent.
+
+## Record
+
+- Class: A
+- State: Fixed for records of cluster version 6
+- Test: `resolve_reports_no_encoded_deadline_as_a_value`
+- Cost of the fix: Two bytes in such a record
