@@ -5,11 +5,12 @@ export EPOCHKV="${EPOCHKV:-$PWD/target/release/epochkv}"
 export PIP_DISABLE_PIP_VERSION_CHECK=1 PYTHONDONTWRITEBYTECODE=1
 tools_directory=$PWD/target/tools
 mkdir -p "$tools_directory"
-# The commit of 0.3.0.
-PREVIOUS_RELEASE=95d4efa88873f84d987ad88590fdb16edcc247fa
+# The commits of 0.3.0 and 0.4.0, by cluster version.
+RELEASE_COMMITS=([4]=95d4efa88873f84d987ad88590fdb16edcc247fa [5]=3dec1cb9b55b7d43485c1523a0e4144d432c0e80)
 
-get_previous_binary_path() {
-  echo "$PWD/target/previous-release/$PREVIOUS_RELEASE/epochkv"
+# Prints the path of the executable of the release with cluster version $1.
+get_release_binary_path() {
+  echo "$PWD/target/previous-release/${RELEASE_COMMITS[$1]}/epochkv"
 }
 
 # Prints the machine's CPU count. `nproc` would count only a stage's current CPU set.

@@ -12,6 +12,7 @@ async fn manifest_and_range_files_pass_their_checks() {
         ("format-2/backup", 18),
         ("format-3/backup", 17),
         ("format-4/backup", 16),
+        ("format-5/backup", 17),
     ] {
         let (location, selection) = (testdata.join(path).into(), Default::default());
         let backup = Backup::open(&location, &selection, &NoProgress).await.unwrap();

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 const RECORDED_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testdata");
 /// A time shortly after the last recording.
-const WALL_MS: u64 = 1_799_514_073_000;
+const WALL_MS: u64 = 1_799_571_400_000;
 
 struct Process {
     node: Node,
@@ -128,13 +128,14 @@ fn data_directory_opens_whole_and_then_refuses_the_previous_release() {
     check_data_directory(ClusterVersion::V2, 14);
     check_data_directory(ClusterVersion::V3, 13);
     check_data_directory(ClusterVersion::V4, 12);
+    check_data_directory(ClusterVersion::V5, 13);
 }
 
 /// The recording of `version` has written the key `other` up to `other_version`.
 fn check_data_directory(version: ClusterVersion, other_version: u64) {
     let directory = extract_data_directory(version);
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 1).unwrap();
-    assert_eq!(process.node.get_cluster_version(), ClusterVersion::V4);
+    assert_eq!(process.node.get_cluster_version(), version.max(ClusterVersion::V4));
     if version < ClusterVersion::V4 {
         // The recording has no marker, so the only replica may have lost its last frame.
         let response = process.execute_request(Request::Get("counter".into()));
@@ -146,8 +147,8 @@ fn check_data_directory(version: ClusterVersion, other_version: u64) {
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     drop(process);
 
-    let error = Process::start(directory.path(), ClusterVersion::V4, 2).err().unwrap().to_string();
-    assert!(error.contains("format_version 5, above the supported version 4"), "{error}");
+    let error = Process::start(directory.path(), ClusterVersion::V5, 2).err().unwrap().to_string();
+    assert!(error.contains("format_version 6, above the supported version 5"), "{error}");
     let mut process = Process::start(directory.path(), ClusterVersion::LATEST, 3).unwrap();
     assert_eq!(process.node.get_cluster_version(), ClusterVersion::LATEST);
     process.check_contents(other_version);

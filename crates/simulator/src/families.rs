@@ -62,6 +62,8 @@ pub enum Family {
     LocalReadTransactions,
     /// Local reads in the scenarios of other families.
     LocalReadFaults,
+    /// Transactions, holds and watches during an upgrade from cluster version 5.
+    TransactionUpgrade,
 }
 
 impl Scenario {
@@ -95,6 +97,7 @@ impl Scenario {
             Family::LocalReadFaults => Self::draw_local_reads_in_family(seed, random),
             Family::Holds => Self::draw_holds(seed, random),
             Family::TransactionOrder => Self::draw_transaction_order(seed, random),
+            Family::TransactionUpgrade => Self::draw_transaction_upgrade(seed, random),
         }
     }
 

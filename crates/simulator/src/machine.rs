@@ -96,7 +96,7 @@ impl Machine {
             config: NodeConfig {
                 cluster_name: "simulation".into(),
                 supported_version: if is_old {
-                    ClusterVersion::OLDEST_RUNNING
+                    scenario.get_version_before_upgrade()
                 } else {
                     ClusterVersion::LATEST
                 },

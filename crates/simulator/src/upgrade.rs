@@ -7,10 +7,17 @@ use epochkv_control::Genesis;
 use epochkv_node::ClusterVersion;
 
 use crate::simulation::{Event, Simulation};
-use crate::{Failure, FailureKind};
+use crate::{Failure, FailureKind, Scenario};
 
 /// The time within which every member must have the latest version, once all nodes run and support it.
 const RISE_TIMEOUT_US: u64 = 60_000_000;
+
+impl Scenario {
+    /// Returns the highest version that the old nodes of an upgrade support.
+    pub(crate) fn get_version_before_upgrade(&self) -> ClusterVersion {
+        self.genesis_version.max(ClusterVersion::OLDEST_RUNNING)
+    }
+}
 
 impl Simulation {
     /// In an upgrade, makes `genesis` create the state that an earlier version would have left.
@@ -29,13 +36,10 @@ impl Simulation {
 
     /// Schedules each old node's upgrade, and for some a downgrade and a second upgrade. Most end before the faults do.
     pub fn schedule_upgrades(&mut self) {
+        let old_version = self.scenario.get_version_before_upgrade();
         for index in self.list_machines(|machine| !machine.has_run_latest_release) {
             let versions = match self.random.draw_bool(0.2) {
-                true => &[
-                    ClusterVersion::LATEST,
-                    ClusterVersion::OLDEST_RUNNING,
-                    ClusterVersion::LATEST,
-                ][..],
+                true => &[ClusterVersion::LATEST, old_version, ClusterVersion::LATEST][..],
                 false => &[ClusterVersion::LATEST],
             };
             let mut delay_us = self.scenario.upgrade_start_us;

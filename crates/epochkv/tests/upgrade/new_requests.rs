@@ -7,9 +7,9 @@ use crate::releases::Release;
 
 #[tokio::test]
 async fn transactions_deadlines_and_holds_are_refused_before_the_upgrade_ends() {
-    let cluster = Release::Previous.start_cluster(3, &[]).await;
+    let cluster = Release::V0_3_0.start_cluster(3, &[]).await;
     for line in ["put leg/1 5", "put leg/2 5"] {
-        Release::Previous.run_line(&cluster, line).await;
+        Release::V0_3_0.run_line(&cluster, line).await;
     }
     for is_upgraded in [false, true] {
         if is_upgraded {
@@ -38,10 +38,8 @@ async fn transactions_deadlines_and_holds_are_refused_before_the_upgrade_ends() 
 
 #[tokio::test]
 async fn only_a_backup_that_needs_version_5_is_refused_by_version_4() {
-    let (source, target) = (
-        Release::Current.start_cluster(1, &[]).await,
-        Release::Previous.start_cluster(1, &[]).await,
-    );
+    let (source, target) =
+        (Release::Current.start_cluster(1, &[]).await, Release::V0_3_0.start_cluster(1, &[]).await);
     for line in [
         "put leg/1 5",
         "backup plain",

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::clock_cluster::{TestCluster, YEAR_S, create_request_id, find_booking_record};
 use crate::common::{get_binary_path, wait_until};
-use crate::recording::{get_unix_s, save_recording};
+use crate::recording::{get_archive_path, get_unix_s, save_recording};
 use crate::stored_data::{
     BOOKING, DELETED_KEY, LOAD_KEYS, format_load_line, list_change_ids, read_contents,
 };
@@ -22,7 +22,12 @@ fn get_binary(version: u8) -> PathBuf {
     std::env::var_os(&name).unwrap_or_else(|| panic!("{name} is not set")).into()
 }
 
-async fn start_release(version: u8, node_count: u32, overrides: &[&str]) -> TestCluster {
+/// Returns the released versions that lack the archive `name`.
+fn iter_missing_versions(name: &str) -> impl Iterator<Item = u8> {
+    (1..=5).filter(move |&version| !get_archive_path(version, name).exists())
+}
+
+pub async fn start_release(version: u8, node_count: u32, overrides: &[&str]) -> TestCluster {
     TestCluster::start_binary(&get_binary(version), node_count, overrides).await
 }
 
@@ -93,17 +98,17 @@ async fn save_under_load(cluster: TestCluster, version: u8, name: &str) {
 }
 
 #[tokio::test]
-#[ignore = "it replaces files in testdata"]
+#[ignore = "it adds files to testdata"]
 async fn record_clusters_under_load() {
-    for version in 1..=4 {
+    for version in iter_missing_versions("under-load") {
         save_under_load(write_data(version).await, version, "under-load").await;
     }
 }
 
 #[tokio::test]
-#[ignore = "it replaces files in testdata"]
+#[ignore = "it adds files to testdata"]
 async fn record_large_single_nodes() {
-    for version in 1..=4 {
+    for version in iter_missing_versions("large-single-node") {
         let cluster = write_rows(version, 1, 20_000).await;
         let booking = format!("add a-load 1 --request-id {}", create_request_id(-60, 86_400));
         let result = cluster.run_successfully(&booking);

@@ -32,7 +32,7 @@ pub fn get_unix_s() -> i64 {
     (epochkv_client::get_unix_ms() / 1000) as i64
 }
 
-fn get_archive_path(version: u8, name: &str) -> PathBuf {
+pub fn get_archive_path(version: u8, name: &str) -> PathBuf {
     let testdata = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../testdata");
     testdata.join(format!("format-{version}/{name}.tar.xz"))
 }

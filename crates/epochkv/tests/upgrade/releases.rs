@@ -1,4 +1,4 @@
-//! Runs the nodes and the commands of this release or the previous one.
+//! Runs the nodes and the commands of this release or an earlier one.
 
 use std::path::PathBuf;
 use std::process::{Command, Output};
@@ -12,15 +12,16 @@ use crate::scenario::{TestCluster, create_options};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Release {
-    /// Release 0.3.0, which supports cluster version 4.
-    Previous,
+    V0_3_0,
+    V0_4_0,
     Current,
 }
 
 impl Release {
     pub fn get_binary(self) -> PathBuf {
         let name = match self {
-            Self::Previous => "EPOCHKV_PREVIOUS_BINARY",
+            Self::V0_3_0 => "EPOCHKV_BINARY_4",
+            Self::V0_4_0 => "EPOCHKV_BINARY_5",
             Self::Current => return common::get_binary_path().into(),
         };
         let path = std::env::var_os(name);
@@ -29,7 +30,8 @@ impl Release {
 
     pub fn get_supported_version(self) -> ClusterVersion {
         match self {
-            Self::Previous => ClusterVersion::V4,
+            Self::V0_3_0 => ClusterVersion::V4,
+            Self::V0_4_0 => ClusterVersion::V5,
             Self::Current => ClusterVersion::LATEST,
         }
     }

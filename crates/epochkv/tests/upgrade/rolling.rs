@@ -4,7 +4,7 @@ use epochkv_consensus::NodeId;
 use epochkv_node::ClusterVersion;
 
 use crate::common;
-use crate::releases::Release::{Current, Previous};
+use crate::releases::Release::{self, Current};
 use crate::releases::{has_version, wait_for_rise};
 use crate::scenario::load::format_group_start;
 use crate::scenario::{NODES, Protocol, TestCluster};
@@ -17,41 +17,37 @@ async fn split_at_group(cluster: &TestCluster, group: usize) {
     cluster.admin.split_and_wait(&keys, "split for a test", common::TIMEOUT).await.unwrap();
 }
 
-#[tokio::test]
-async fn multi_paxos_cluster_upgrades_one_node_at_a_time() {
-    check_rolling_upgrade(Protocol::MultiPaxos).await;
+async fn multi_paxos_cluster_upgrades_one_node_at_a_time(previous: Release) {
+    check_rolling_upgrade(previous, Protocol::MultiPaxos).await;
 }
 
-#[tokio::test]
-async fn dependency_cluster_upgrades_one_node_at_a_time() {
-    check_rolling_upgrade(Protocol::Dependency).await;
+async fn dependency_cluster_upgrades_one_node_at_a_time(previous: Release) {
+    check_rolling_upgrade(previous, Protocol::Dependency).await;
 }
 
-#[tokio::test]
-async fn timestamp_cluster_upgrades_one_node_at_a_time() {
-    check_rolling_upgrade(Protocol::Timestamp).await;
+async fn timestamp_cluster_upgrades_one_node_at_a_time(previous: Release) {
+    check_rolling_upgrade(previous, Protocol::Timestamp).await;
 }
 
-async fn check_rolling_upgrade(protocol: Protocol) {
-    let cluster = Previous.start_cluster(5, &SETTINGS).await;
+async fn check_rolling_upgrade(previous: Release, protocol: Protocol) {
+    let cluster = previous.start_cluster(5, &SETTINGS).await;
     cluster.pin_protocol(protocol).await;
     let load = cluster.start_load().await;
     for (node, group) in NODES.into_iter().zip(1..) {
         split_at_group(&cluster, group).await;
         cluster.verify_replicas().await;
-        assert!(has_version(&cluster, &NODES, Previous.get_supported_version()).await);
+        assert!(has_version(&cluster, &NODES, previous.get_supported_version()).await);
         Current.install_on_node(&cluster, node).await;
         load.wait_for_progress().await;
     }
     wait_for_rise(&cluster, &NODES).await;
-    assert!(Current.run_line(&cluster, "cluster status").await.contains("Cluster version: 5.\n"));
+    assert!(Current.run_line(&cluster, "cluster status").await.contains("Cluster version: 6.\n"));
     split_at_group(&cluster, 8).await;
     cluster.finish_load(load).await;
 }
 
-#[tokio::test]
-async fn mixed_cluster_switches_and_rebuilds_nodes_of_both_releases() {
-    let cluster = Previous.start_cluster(5, &SETTINGS).await;
+async fn mixed_cluster_switches_and_rebuilds_nodes_of_both_releases(previous: Release) {
+    let cluster = previous.start_cluster(5, &SETTINGS).await;
     let load = cluster.start_load().await;
     // A node copies its state from one donor. With four donors of one release, that release is the sender.
     cluster.wipe_nodes(&NODES[..1]).await.unwrap();
@@ -63,16 +59,15 @@ async fn mixed_cluster_switches_and_rebuilds_nodes_of_both_releases() {
     }
     split_at_group(&cluster, 5).await;
     cluster.wipe_nodes(&NODES[4..]).await.unwrap();
-    Previous.start_nodes(&cluster, &NODES[4..]).await;
+    previous.start_nodes(&cluster, &NODES[4..]).await;
     let status = Current.run_line(&cluster, "cluster status --wait 1m").await;
-    let expected = format!("Cluster version: {}.", Previous.get_supported_version());
+    let expected = format!("Cluster version: {}.", previous.get_supported_version());
     assert!(status.contains(&expected) && status.contains("Upgrade node 5."), "{status}");
     cluster.finish_load(load).await;
 }
 
-#[tokio::test]
-async fn upgraded_nodes_return_to_the_previous_release_before_the_rise() {
-    let cluster = Previous.start_cluster(5, &SETTINGS).await;
+async fn upgraded_nodes_return_to_the_previous_release_before_the_rise(previous: Release) {
+    let cluster = previous.start_cluster(5, &SETTINGS).await;
     let load = cluster.start_load().await;
     for &node in &NODES[..4] {
         Current.install_on_node(&cluster, node).await;
@@ -81,7 +76,7 @@ async fn upgraded_nodes_return_to_the_previous_release_before_the_rise() {
     for &node in &NODES[..4] {
         let has_checkpoint = async || cluster.get_event_count(node, "checkpoint").await > 0;
         common::wait_until("the current release has written snapshots", has_checkpoint).await;
-        Previous.install_on_node(&cluster, node).await;
+        previous.install_on_node(&cluster, node).await;
         for event in ["boot_empty", "boot_rolled_back", "damaged_log_found", "replica_lost"] {
             assert_eq!(cluster.get_event_count(node, event).await, 0, "{event} on node {node}");
         }
@@ -89,9 +84,8 @@ async fn upgraded_nodes_return_to_the_previous_release_before_the_rise() {
     cluster.finish_load(load).await;
 }
 
-#[tokio::test]
-async fn version_waits_for_a_stopped_node_until_it_is_declared_lost() {
-    let cluster = Previous.start_cluster(7, &[]).await;
+async fn version_waits_for_a_stopped_node_until_it_is_declared_lost(previous: Release) {
+    let cluster = previous.start_cluster(7, &[]).await;
     let load = cluster.start_load().await;
     let (upgraded, stopped) = ((1..=6).map(NodeId).collect::<Vec<_>>(), NodeId(7));
     for &node in &upgraded {
@@ -102,16 +96,15 @@ async fn version_waits_for_a_stopped_node_until_it_is_declared_lost() {
     for group in 1..=3 {
         split_at_group(&cluster, group).await;
     }
-    assert!(has_version(&cluster, &upgraded, Previous.get_supported_version()).await);
+    assert!(has_version(&cluster, &upgraded, previous.get_supported_version()).await);
     Current.run_line(&cluster, &format!("cluster declare-lost {stopped}")).await;
     wait_for_rise(&cluster, &upgraded).await;
     cluster.admin.wait_until_settled(common::TIMEOUT).await.unwrap();
     cluster.finish_load(load).await;
 }
 
-#[tokio::test]
-async fn previous_release_is_refused_after_the_rise() {
-    let old_version = Previous.get_supported_version();
+async fn previous_release_is_refused_after_the_rise(previous: Release) {
+    let old_version = previous.get_supported_version();
     let cluster = Current.start_cluster(5, &SETTINGS).await;
     assert!(has_version(&cluster, &NODES, ClusterVersion::LATEST).await);
     let (load, node) = (cluster.start_load().await, NODES[4]);
@@ -119,22 +112,22 @@ async fn previous_release_is_refused_after_the_rise() {
     common::wait_until("the node has written snapshots", has_checkpoint).await;
 
     cluster.terminate_nodes(&[node]).await.unwrap();
-    cluster.set_binary(&Previous.get_binary()).await.unwrap();
+    cluster.set_binary(&previous.get_binary()).await.unwrap();
     let error = cluster.start_nodes(&[node]).await.unwrap_err().to_string();
     assert!(
-        error.contains(&format!("format_version 5, above the supported version {old_version}")),
+        error.contains(&format!("format_version 6, above the supported version {old_version}")),
         "{error}"
     );
     Current.start_nodes(&cluster, &[node]).await;
     assert_eq!(cluster.get_event_count(node, "boot_trusted").await, 1);
 
     cluster.wipe_nodes(&[node]).await.unwrap();
-    cluster.set_binary(&Previous.get_binary()).await.unwrap();
+    cluster.set_binary(&previous.get_binary()).await.unwrap();
     cluster.start_nodes(&[node]).await.unwrap();
     common::wait_until("the node has logged why it cannot join", async || {
         let log = std::fs::read_to_string(cluster.get_layout().get_log_path(node)).unwrap();
         log.contains(&format!(
-            "the sender has cluster version 5, and this node supports 1 to {old_version}"
+            "the sender has cluster version 6, and this node supports 1 to {old_version}"
         ))
     })
     .await;
@@ -143,7 +136,7 @@ async fn previous_release_is_refused_after_the_rise() {
     assert_eq!((status.cluster_id, status.replica_count), (None, 0));
     let output = Current.try_line(&cluster, &format!("cluster add {node}")).await;
     let error = String::from_utf8_lossy(&output.stderr);
-    let expected = format!("supports cluster version {old_version}, and the cluster has version 5");
+    let expected = format!("supports cluster version {old_version}, and the cluster has version 6");
     assert!(error.contains(&expected), "{error}");
 
     cluster.kill_nodes(&[node]).await.unwrap();
@@ -151,9 +144,8 @@ async fn previous_release_is_refused_after_the_rise() {
     cluster.finish_load(load).await;
 }
 
-#[tokio::test]
-async fn command_lines_of_both_releases_remove_a_node_of_the_other() {
-    for (node_release, command_release) in [(Previous, Current), (Current, Previous)] {
+async fn command_lines_of_both_releases_remove_a_node_of_the_other(previous: Release) {
+    for (node_release, command_release) in [(previous, Current), (Current, previous)] {
         let cluster = node_release.start_cluster(4, &[]).await;
         command_release.run_line(&cluster, "put a 1").await;
         command_release.run_line(&cluster, "cluster remove 1").await;
@@ -161,3 +153,31 @@ async fn command_lines_of_both_releases_remove_a_node_of_the_other() {
         assert_eq!(command_release.run_line(&cluster, "get a").await.trim_end(), "1");
     }
 }
+
+/// Makes each function a test with either earlier release.
+macro_rules! test_with_each_release {
+    ($($name:ident),* $(,)?) => {$(
+        mod $name {
+            #[tokio::test]
+            async fn release_0_3_0() {
+                super::$name(super::Release::V0_3_0).await;
+            }
+
+            #[tokio::test]
+            async fn release_0_4_0() {
+                super::$name(super::Release::V0_4_0).await;
+            }
+        }
+    )*};
+}
+
+test_with_each_release!(
+    multi_paxos_cluster_upgrades_one_node_at_a_time,
+    dependency_cluster_upgrades_one_node_at_a_time,
+    timestamp_cluster_upgrades_one_node_at_a_time,
+    mixed_cluster_switches_and_rebuilds_nodes_of_both_releases,
+    upgraded_nodes_return_to_the_previous_release_before_the_rise,
+    version_waits_for_a_stopped_node_until_it_is_declared_lost,
+    previous_release_is_refused_after_the_rise,
+    command_lines_of_both_releases_remove_a_node_of_the_other,
+);

@@ -106,6 +106,7 @@ test_recording!(format_2, 2, "under-load");
 test_recording!(format_3, 3, "under-load");
 test_recording!(format_3_of_release_0_3_0, 3, "unfinished-upgrade");
 test_recording!(format_4, 4, "under-load");
+test_recording!(format_5, 5, "under-load");
 
 /// Checks the 20,000 rows of `source`, and the result of its request ID with a lifetime.
 fn check_large_contents(source: &RecordedCluster, cluster: &TestCluster, version: u8) {
@@ -119,7 +120,7 @@ fn check_large_contents(source: &RecordedCluster, cluster: &TestCluster, version
 /// No peer can supply what the only node has misread.
 #[tokio::test]
 async fn large_data_directory_of_a_single_node_opens_whole() {
-    for version in 1..=4 {
+    for version in 1..=5 {
         let cluster = RecordedCluster::load(version, "large-single-node", &[]).await;
         // The second start reads the records of both releases.
         for _ in 0..2 {
@@ -139,7 +140,7 @@ async fn large_data_directory_of_a_single_node_opens_whole() {
 
 #[tokio::test]
 async fn large_backup_restores_whole() {
-    for version in 1..=4 {
+    for version in 1..=5 {
         let source = RecordedCluster::load(version, "large-single-node", &[]).await;
         let target = source.start_target(1).await;
         target.run_successfully(&source.format_restore_line("backup"));

@@ -14,11 +14,12 @@ use crate::state_machine::{
     Contents, Outcome, StateMachine, encode_configuration_entry, encode_write,
 };
 
-const VALUES: [(ClusterVersion, &str); 4] = [
+const VALUES: [(ClusterVersion, &str); 5] = [
     (ClusterVersion::V1, include_str!("../../../../testdata/format-1/values.txt")),
     (ClusterVersion::V2, include_str!("../../../../testdata/format-2/values.txt")),
     (ClusterVersion::V3, include_str!("../../../../testdata/format-3/values.txt")),
     (ClusterVersion::V4, include_str!("../../../../testdata/format-4/values.txt")),
+    (ClusterVersion::V5, include_str!("../../../../testdata/format-5/values.txt")),
 ];
 const COMMANDS: &str = include_str!("../../../../testdata/format-1/commands.txt");
 /// The horizon of the recorded commands.
@@ -59,7 +60,8 @@ fn translate_names(json: &str, version: ClusterVersion) -> String {
         (r#"{"Image""#, r#"{"Replica""#),
     ];
     let v1_names = V1_NAMES.iter().filter(|_| version == ClusterVersion::V1);
-    v1_names.chain(&NAMES_UNTIL_V4).fold(json.to_owned(), |json, (old, new)| json.replace(old, new))
+    let v4_names = NAMES_UNTIL_V4.iter().filter(|_| version <= ClusterVersion::V4);
+    v1_names.chain(v4_names).fold(json.to_owned(), |json, (old, new)| json.replace(old, new))
 }
 
 /// Decodes the recorded values of a type, and checks that they encode to the same bytes. Their JSON forms must be equal

@@ -1,7 +1,7 @@
 //! The families of transactions. Each adds their clients to the scenarios of another family.
 
 use epochkv_consensus::PinnedProtocol;
-use epochkv_node::Settings;
+use epochkv_node::{ClusterVersion, Settings};
 
 use super::Family;
 use crate::random::Random;
@@ -103,24 +103,38 @@ impl Scenario {
         scenario.with_delmora_regions(1).with_transactions(random)
     }
 
+    pub(super) fn draw_transaction_upgrade(seed: u64, random: &mut Random) -> Self {
+        let scenario = Self {
+            is_upgrade: true,
+            genesis_version: ClusterVersion::V5,
+            watcher_count: random.draw_index(0..3),
+            ..Self::draw_transactions(seed, random)
+        };
+        scenario.with_holds(random)
+    }
+
     pub(super) fn draw_holds(seed: u64, random: &mut Random) -> Self {
-        let mut scenario = match random.draw_index(0..10) {
+        let scenario = match random.draw_index(0..10) {
             0..4 => Self::draw_transactions(seed, random),
             4..8 => Self::draw_transaction_recovery(seed, random),
             8 => Self::draw_transactions_in_family(seed, random),
             _ => Self::draw_transaction_order(seed, random),
         };
+        scenario.with_holds(random)
+    }
+
+    fn with_holds(mut self, random: &mut Random) -> Self {
         // A large skew or drift leaves nothing of a short lifetime to check.
         if random.draw_bool(0.7) {
-            scenario.max_skew_ms = scenario.max_skew_ms.min(5);
-            scenario.max_drift_ppm = scenario.max_drift_ppm.min(2_000);
+            self.max_skew_ms = self.max_skew_ms.min(5);
+            self.max_drift_ppm = self.max_drift_ppm.min(2_000);
         }
-        let other_count = scenario.transactions.len();
-        scenario.transactions.push(TransactionKind::Restock);
+        let other_count = self.transactions.len();
+        self.transactions.push(TransactionKind::Restock);
         for kind in [TransactionKind::Hold, TransactionKind::ExpiringWrite] {
-            scenario.transactions.extend(vec![kind; random.draw_index(1..other_count)]);
+            self.transactions.extend(vec![kind; random.draw_index(1..other_count)]);
         }
-        scenario
+        self
     }
 
     pub(super) fn with_transactions(mut self, random: &mut Random) -> Self {

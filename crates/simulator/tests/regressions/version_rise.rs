@@ -81,7 +81,7 @@ fn retry_at_a_node_that_missed_the_rise_gets_no_final_refusal() {
     for partition_ms in [2 * STEP_MS + 10, 4 * STEP_MS] {
         let has_version_4 = Action::CheckStatus(NodeId(ISOLATED_NODE), |status| {
             (status.supported_version, status.cluster_version)
-                == (ClusterVersion::V5, ClusterVersion::V4)
+                == (ClusterVersion::LATEST, ClusterVersion::V4)
         });
         let recovered_ms = start_ms + partition_ms + 2 * STEP_MS;
         let steps = [
