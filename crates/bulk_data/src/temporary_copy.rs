@@ -13,6 +13,15 @@ fn create_damage_error() -> io::Error {
     io::Error::other("a temporary file differs from what was written; check the disk of TMPDIR")
 }
 
+/// Creates a file in `TMPDIR` that has no name.
+pub(crate) fn create_temporary_file() -> io::Result<File> {
+    tempfile::tempfile().map_err(|error| {
+        let directory = tempfile::env::temp_dir();
+        let message = format!("cannot create a file in TMPDIR {}: {error}", directory.display());
+        io::Error::new(error.kind(), message)
+    })
+}
+
 /// Pages in memory, or in a temporary file when they are large.
 pub(crate) struct PageBuffer {
     file: SpooledTempFile,

@@ -157,7 +157,11 @@ impl ConnectionOptions {
         let text = match self.token_file.as_ref().or(default_file.as_ref()) {
             None => variable,
             Some(path) => Some(fs::read_to_string(path).map_err(|error| {
-                let message = format!("cannot read --token-file {}: {error}", path.display());
+                // The option's value may be a token in place of a path.
+                let message = match self.token_file {
+                    Some(_) => format!("cannot read the file that --token-file names: {error}"),
+                    None => format!("cannot read the token file {}: {error}", path.display()),
+                };
                 ExitStatus::Usage.into_error(message)
             })?),
         };

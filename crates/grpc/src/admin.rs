@@ -28,7 +28,9 @@ type CallResult<T> = Result<Response<T>, Status>;
 
 pub struct AdminService {
     gate: Gate,
-    copy_budget: CopyBudget,
+    /// For the role `admin`, so that no other role can make a backup fail.
+    backup_budget: CopyBudget,
+    export_budget: CopyBudget,
     directory_budget: ListingBudget,
     query_budget: ListingBudget,
     status_budget: ListingBudget,
@@ -37,8 +39,9 @@ pub struct AdminService {
 impl AdminService {
     pub fn new(gate: Gate) -> Self {
         let (directory_budget, query_budget, status_budget) = Default::default();
-        let copy_budget = CopyBudget::new(gate.context.max_data_bytes);
-        Self { gate, copy_budget, directory_budget, query_budget, status_budget }
+        let backup_budget = CopyBudget::new(gate.context.max_data_bytes / 4);
+        let export_budget = CopyBudget::new(gate.context.max_data_bytes / 8);
+        Self { gate, backup_budget, export_budget, directory_budget, query_budget, status_budget }
     }
 
     /// Returns the message of `request` if the caller has the role `required`, and a token without prefixes.
@@ -309,8 +312,9 @@ impl Admin for AdminService {
         Ok(Response::new(Empty {}))
     }
 
-    async fn get_fault_rules(&self, request: Request<Empty>) -> CallResult<proto::FaultRules> {
-        self.admit_node_call(request, Role::Admin).await?;
+    async fn get_fault_rules(&self, mut request: Request<Empty>) -> CallResult<proto::FaultRules> {
+        self.ignore_cluster_id_if_empty(&mut request).await;
+        self.admit_command(request, "GetFaultRules").await?;
         let rules = self.get_faults()?.get_rules();
         Ok(Response::new(proto::FaultRules {
             blocked_nodes: rules.blocked_nodes.iter().map(|node| node.0).collect(),
@@ -326,15 +330,15 @@ impl Admin for AdminService {
         let operator = identify_operator(&request, "Backup");
         let grant = self.gate.admit_key_call(request.metadata()).await?;
         // Even a copy of one interval has its range's bounds, and the other keys of its transactions.
-        grant.require_all_keys().map_err(Refusal::from)?;
+        grant.require_all_keys().map_err(|error| operator.record_refusal(error.into()))?;
+        let budget = match grant.get_role() {
+            Role::Admin => &self.backup_budget,
+            Role::Read | Role::Write => &self.export_budget,
+        };
         let authorize_requests =
             || require_admin(&grant, &operator).map(|()| operator.record_first_call(&()));
-        let stream = start_backup(
-            self.get_node(),
-            &self.copy_budget,
-            request.into_inner(),
-            authorize_requests,
-        );
+        let stream =
+            start_backup(self.get_node(), budget, request.into_inner(), authorize_requests);
         Ok(Response::new(stream.await?))
     }
 
@@ -342,9 +346,13 @@ impl Admin for AdminService {
         &self,
         request: Request<proto::SetDrainPauseRequest>,
     ) -> CallResult<proto::SetDrainPauseResponse> {
-        let proto::SetDrainPauseRequest { snapshot_id, is_paused } =
-            self.admit_call(request, Role::Read).await?;
-        let call = self.get_node().call(move |node| node.set_drain_pause(snapshot_id, is_paused));
+        let grant = self.gate.admit_key_call(request.metadata()).await?;
+        grant.require_all_keys().map_err(Refusal::from)?;
+        let proto::SetDrainPauseRequest { snapshot_id, is_paused } = request.into_inner();
+        let is_admin = grant.get_role() == Role::Admin;
+        let call = self
+            .get_node()
+            .call(move |node| node.set_drain_pause(snapshot_id, is_paused, is_admin));
         Ok(Response::new(proto::SetDrainPauseResponse { start_delay_us: call.await }))
     }
 }

@@ -33,8 +33,8 @@ pub struct CopyBudget {
 }
 
 impl CopyBudget {
-    pub fn new(max_data_bytes: u64) -> Self {
-        let permit_count = ((max_data_bytes / 4).min(MAX_COPY_BYTES) >> 10).max(1);
+    pub fn new(max_bytes: u64) -> Self {
+        let permit_count = (max_bytes.min(MAX_COPY_BYTES) >> 10).max(1);
         Self {
             permits: Arc::new(Semaphore::new(permit_count as usize)),
             permit_count,

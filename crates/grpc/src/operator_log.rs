@@ -22,8 +22,8 @@ pub struct OperatorLog(Arc<ConnectionState>);
 struct ConnectionState {
     authenticator: Authenticator,
     address: SocketAddr,
-    /// The token names and command names that [`Operator::record_first_call`] has logged.
-    logged_calls: Mutex<BTreeSet<(String, &'static str)>>,
+    /// The token names and command names that are logged only once, each with whether it was refused.
+    logged_calls: Mutex<BTreeSet<(String, &'static str, bool)>>,
 }
 
 /// The sender of a command.
@@ -64,11 +64,20 @@ impl Operator {
 
     /// Like [`Self::record_command`], for a command that makes a call per range or record. Logs once per connection.
     pub fn record_first_call(&self, arguments: &impl Debug) {
-        let call = (self.token_name.clone(), self.command);
-        let is_first = self.log.0.logged_calls.lock().insert(call);
-        if is_first {
+        if self.insert_logged_call(false) {
             self.record_command(arguments);
         }
+    }
+
+    /// Like [`Self::record_refusal`], for a command that makes a call per record. Logs once per connection.
+    pub fn record_first_refusal(&self, refusal: &Refusal) {
+        if self.insert_logged_call(true) {
+            self.record_refusal(refusal.clone());
+        }
+    }
+
+    fn insert_logged_call(&self, is_refused: bool) -> bool {
+        self.log.0.logged_calls.lock().insert((self.token_name.clone(), self.command, is_refused))
     }
 
     /// Logs that the command has had no effect, and returns `refusal`.

@@ -279,7 +279,14 @@ impl Session {
             match admission
                 .and_then(|()| prepare_request(operation, &grant, unix_ms, requires_request_ids))
             {
-                Err(refusal) => self.queue_response(tag, refusal.into(), 0),
+                Err(refusal) => {
+                    if is_restore && refusal.reason == RefusalReason::PermissionDenied {
+                        let operator =
+                            self.operator_log.identify_operator(&self.metadata, "Restore");
+                        operator.record_first_refusal(&refusal);
+                    }
+                    self.queue_response(tag, refusal.into(), 0)
+                }
                 Ok(PreparedRequest { request, generated_id }) => {
                     if is_restore {
                         self.log_restore(&request);

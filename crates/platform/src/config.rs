@@ -25,7 +25,15 @@ pub enum ConfigError {
     /// The file cannot be read.
     #[error(transparent)]
     Read(#[from] std::io::Error),
-    /// The file is not TOML, or a field is missing, unknown or of the wrong type.
+    /// The file is not TOML. It may be a file with secrets, so the error does not quote it.
+    #[error("TOML parse error at line {line_number}: {reason}")]
+    Syntax {
+        /// Counts from 1.
+        line_number: usize,
+        /// What the parser expected.
+        reason: String,
+    },
+    /// A field is missing, unknown or of the wrong type.
     #[error(transparent)]
     Parse(#[from] toml::de::Error),
     /// A field has a value that is not allowed.
@@ -36,6 +44,14 @@ pub enum ConfigError {
         /// The value, and what is wrong with it.
         reason: String,
     },
+}
+
+pub(crate) fn parse_table(text: &str) -> Result<toml::Table, ConfigError> {
+    toml::from_str(text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+        ConfigError::Syntax { line_number, reason: error.message().to_owned() }
+    })
 }
 
 /// Everything that `epochkv node` needs.
@@ -291,8 +307,8 @@ impl ServerConfig {
 
     /// Parses and checks `text`. `settings.max_data_bytes` defaults to half of the memory.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        let table = parse_table(text)?;
         let mut config: Self = toml::from_str(text)?;
-        let table: toml::Table = toml::from_str(text)?;
         if table.get("settings").and_then(|settings| settings.get("max_data_bytes")).is_none() {
             config.settings.max_data_bytes = machine::get_default_data_limit();
         }

@@ -26,7 +26,7 @@ impl NodeIdentity {
         if *self == Self::default() {
             return Ok(text);
         }
-        let mut table: Table = toml::from_str(&text)?;
+        let mut table = crate::config::parse_table(&text)?;
         let advertise = self.find_advertised_addresses(&table)?;
         let fields = [
             ("id", self.id.map(Value::from)),

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use epochkv_consensus::KeySet;
 use parking_lot::Mutex;
 
 /// The memory above which cursors are evicted.
@@ -50,9 +51,14 @@ impl CursorTable {
         entries.last_cursor
     }
 
-    /// Returns the key of `cursor`, unless it is unknown or evicted.
-    pub fn find_key(&self, cursor: u64) -> Option<Bytes> {
+    /// Returns the key of `cursor`, unless it is unknown or evicted. Cursors are easy to guess, so one whose key is outside
+    /// `allowed_keys` counts as unknown.
+    pub fn find_key(&self, cursor: u64, allowed_keys: Option<&KeySet>) -> Option<Bytes> {
         let mut entries = self.0.lock();
+        let key = entries.unused.get(&cursor).or_else(|| entries.used.get(&cursor))?;
+        if allowed_keys.is_some_and(|keys| !keys.contains(key)) {
+            return None;
+        }
         if let Some(key) = entries.unused.remove(&cursor) {
             entries.used.insert(cursor, key);
         }
@@ -70,11 +76,11 @@ mod tests {
         let unused_cursor = table.create_cursor(b"slow");
         let cursors: Vec<u64> = (0..5000)
             .map(|_| table.create_cursor(&[0; 4096]))
-            .inspect(|&cursor| assert!(table.find_key(cursor).is_some()))
+            .inspect(|&cursor| assert!(table.find_key(cursor, None).is_some()))
             .collect();
         assert!(table.0.lock().size <= MAX_TABLE_SIZE);
-        assert_eq!(table.find_key(cursors[0]), None);
-        assert!(table.find_key(cursors[4999]).is_some());
-        assert_eq!(table.find_key(unused_cursor), Some("slow".into()));
+        assert_eq!(table.find_key(cursors[0], None), None);
+        assert!(table.find_key(cursors[4999], None).is_some());
+        assert_eq!(table.find_key(unused_cursor, None), Some("slow".into()));
     }
 }

@@ -1,7 +1,7 @@
 //! `SCAN cursor [MATCH pattern] [COUNT count] [TYPE type]`.
 
 use bytes::Bytes;
-use epochkv_consensus::KeyInterval;
+use epochkv_consensus::{KeyInterval, KeySet};
 use epochkv_kv::{MAX_KEY_SIZE, Scan, ScanPage};
 
 use super::arguments::{CommandError, Keyword, parse_integer_argument};
@@ -28,8 +28,9 @@ pub struct ScanFilter {
 pub fn parse_scan(
     arguments: &[Bytes],
     cursors: &CursorTable,
+    allowed_keys: Option<&KeySet>,
 ) -> Result<(Scan, ScanFilter), CommandError> {
-    let position = find_position(&arguments[0], cursors)?;
+    let position = find_position(&arguments[0], cursors, allowed_keys)?;
     let (mut filter, mut count) = (ScanFilter::default(), DEFAULT_COUNT);
     for option in arguments[1..].chunks(2) {
         let [name, value] = option else { return Err(CommandError::Syntax) };
@@ -50,11 +51,15 @@ pub fn parse_scan(
     Ok((Scan { start: start.max(position), end, limit, omits_values: true }, filter))
 }
 
-fn find_position(cursor: &[u8], cursors: &CursorTable) -> Result<Bytes, CommandError> {
+fn find_position(
+    cursor: &[u8],
+    cursors: &CursorTable,
+    allowed_keys: Option<&KeySet>,
+) -> Result<Bytes, CommandError> {
     match str::from_utf8(cursor).ok().and_then(|text| text.parse().ok()) {
         None => Err(CommandError::Invalid("invalid cursor".into())),
         Some(0) => Ok(Bytes::new()),
-        Some(cursor) => cursors.find_key(cursor).ok_or_else(|| {
+        Some(cursor) => cursors.find_key(cursor, allowed_keys).ok_or_else(|| {
             CommandError::Invalid(format!(
                 "invalid cursor {cursor}: it was evicted, or is from another node or before a restart"
             ))

@@ -211,7 +211,9 @@ impl<'a> Session<'a> {
                 format: WriteFormat::Fields,
             },
             Handler::Scan => {
-                let (scan, filter) = parse_scan(arguments, &self.listener_state.cursors)?;
+                let allowed_keys = self.client.grant.as_ref().and_then(Grant::find_allowed_keys);
+                let (scan, filter) =
+                    parse_scan(arguments, &self.listener_state.cursors, allowed_keys)?;
                 Task::Scan { scan, filter }
             }
             handler => panic!("{handler:?} has no task"),

@@ -31,7 +31,7 @@ pub(crate) enum Input {
     JobResult(Box<JobResult>),
     Initialize(Box<Genesis>),
     DeclareLost(NodeId),
-    /// The arguments of `Node::set_drain_pause`.
+    /// The arguments of an administrator's `Node::set_drain_pause`.
     DrainPause(u64, bool),
     DiskFull(bool),
     FreeDiskSpace(u64),
@@ -105,7 +105,7 @@ impl Process {
             }
             Input::Initialize(genesis) => self.node.initialize(&genesis)?,
             Input::DeclareLost(node) => self.node.declare_lost(node),
-            Input::DrainPause(id, is_paused) => _ = self.node.set_drain_pause(id, is_paused),
+            Input::DrainPause(id, is_paused) => _ = self.node.set_drain_pause(id, is_paused, true),
             Input::DiskFull(is_full) => self.node.set_disk_full(is_full),
             Input::ResidentMemory(bytes, limit_bytes) => {
                 self.node.record_resident_memory(bytes, limit_bytes)

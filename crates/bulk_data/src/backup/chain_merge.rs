@@ -71,7 +71,7 @@ pub(super) async fn merge_chain(
         intervals: position.iter_cursors().map(|(keys, _)| keys).collect(),
         header,
         finished_at_s: last.manifest.finished_at_ms / 1000,
-        spool: ChunkSpool::new(tempfile::tempfile()?),
+        spool: ChunkSpool::new(crate::temporary_copy::create_temporary_file()?),
     };
     let chunks = merge.divide_files(&list_files(links, &selection.keys), progress).await?;
     let mut parts = Vec::new();

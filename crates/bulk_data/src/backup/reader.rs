@@ -97,7 +97,7 @@ impl Backup {
         };
         if links.len() > 1 {
             check_file_sizes(&links).await?;
-            let spool = ChunkSpool::new(tempfile::tempfile()?);
+            let spool = ChunkSpool::new(crate::temporary_copy::create_temporary_file()?);
             let (manifest, chunks) = merge_chain(&links, selection, &spool, progress).await?;
             let files = RangeFiles::Spool(spool, chunks).into();
             return Ok(Self { origin, manifest: manifest.into(), files });
@@ -145,7 +145,8 @@ async fn download_files(
     manifest: &Manifest,
     progress: &dyn ProgressReporter,
 ) -> Result<RangeFiles> {
-    let (spool, mut chunks) = (ChunkSpool::new(tempfile::tempfile()?), Vec::new());
+    let (spool, mut chunks) =
+        (ChunkSpool::new(crate::temporary_copy::create_temporary_file()?), Vec::new());
     let downloads = stream::iter(&manifest.ranges).map(|entry| fetch_file(location, entry));
     let mut contents = downloads.buffered(MAX_DECODED_RANGE_COUNT);
     while let Some(content) = contents.try_next().await? {

@@ -105,7 +105,9 @@ impl<'a> Snapshot<'a> {
             SnapshotScope::Backup(directory) | SnapshotScope::Changes(directory, _) => {
                 (KeyInterval::default(), tempfile::tempfile_in(directory)?)
             }
-            SnapshotScope::Keys(keys) => (keys.clone(), tempfile::tempfile()?),
+            SnapshotScope::Keys(keys) => {
+                (keys.clone(), crate::temporary_copy::create_temporary_file()?)
+            }
         };
         let create_part = |(keys, since_s)| SnapshotPart {
             keys,

@@ -67,7 +67,12 @@ pub async fn run_node(arguments: Arguments) -> Result<ExitStatus> {
         result => result.is_err(),
     };
     if arguments.check {
-        Credentials::load(&config).map_err(|error| {
+        let result =
+            Credentials::load(&config).and_then(|_| match rustix::process::geteuid().is_root() {
+                true => Credentials::check_owner_access(&config),
+                false => Ok(()),
+            });
+        result.map_err(|error| {
             ExitStatus::Usage.into_error(format!("{}: {error}", arguments.config.display()))
         })?;
         config.check_directories().map_err(convert_error)?;

@@ -634,6 +634,46 @@ async fn export_creates_a_private_file_and_keeps_the_mode_of_an_existing_one() {
     assert_eq!(export_and_get_mode(), 0o664);
 }
 
+/// Returns the extended attribute of an ACL in which the owner and user 7000 may read and write, and the group may not.
+fn encode_acl() -> Vec<u8> {
+    const NO_ID: u32 = u32::MAX;
+    let entries: [(u16, u16, u32); 5] =
+        [(0x01, 6, NO_ID), (0x02, 6, 7000), (0x04, 0, NO_ID), (0x10, 6, NO_ID), (0x20, 0, NO_ID)];
+    let encode_entry = |(tag, permissions, id): (u16, u16, u32)| {
+        [&tag.to_le_bytes()[..], &permissions.to_le_bytes(), &id.to_le_bytes()].concat()
+    };
+    2_u32.to_le_bytes().into_iter().chain(entries.into_iter().flat_map(encode_entry)).collect()
+}
+
+#[tokio::test]
+async fn export_keeps_the_acl_of_an_existing_file_and_inherits_no_other() {
+    use rustix::fs::{XattrFlags, getxattr, setxattr};
+    let runner = Runner::start(1).await;
+    let export_and_get_acl = |name| {
+        runner.run_line(format!("export --output {name}"), 0);
+        let mut buffer = [0; 256];
+        let size = getxattr(runner.get_path(name), "system.posix_acl_access", &mut buffer);
+        size.ok().map(|size| buffer[..size].to_vec())
+    };
+    let set_acl = |name, attribute| {
+        setxattr(runner.get_path(name), attribute, &encode_acl(), XattrFlags::empty()).unwrap()
+    };
+    for name in ["shared.csv", "plain.csv"] {
+        fs::write(runner.get_path(name), "").unwrap();
+    }
+    set_acl("shared.csv", "system.posix_acl_access");
+    assert_eq!(export_and_get_acl("shared.csv"), Some(encode_acl()));
+    set_acl(".", "system.posix_acl_default");
+    assert_eq!(export_and_get_acl("plain.csv"), None);
+}
+
+#[tokio::test]
+async fn export_names_a_temporary_directory_that_it_cannot_write() {
+    let runner = Runner::start(1).await;
+    run_command(runner.create_command("export").env("TMPDIR", "/absent"), 1)
+        .assert_error_contains("TMPDIR /absent");
+}
+
 #[tokio::test]
 async fn export_follows_a_symbolic_link_and_syncs_the_directory() {
     let runner = Runner::start(1).await;

@@ -32,6 +32,21 @@ fn start_node() -> TestNode {
 }
 
 #[test]
+fn cursor_at_an_uncovered_key_is_unknown() {
+    let node = start_node();
+    let mut owner = connect_client(&node, ADMIN_TOKEN);
+    owner.assert_replies(&[("MSET session:0 1 session:m 1", "+OK")]);
+    let reply = owner.execute_inline("SCAN 0 MATCH session:* COUNT 1");
+    let cursor = reply.split(' ').nth(1).unwrap();
+    let mut client = connect_client(&node, WRITE_TOKEN);
+    for pattern in ["session:a*", "session:z*", "shop:*"] {
+        let reply = client.execute(&["SCAN", cursor, "MATCH", pattern]);
+        assert!(reply.starts_with("-ERR invalid cursor"), "{pattern}: {reply}");
+    }
+    assert_eq!(owner.execute(&["SCAN", cursor, "MATCH", "session:*"]), "*2 0 *1 session:m");
+}
+
+#[test]
 fn commands_are_limited_to_the_prefixes() {
     let node = start_node();
     connect_client(&node, WRITE_TOKEN).assert_replies(&[

@@ -130,6 +130,42 @@ async fn admin_calls_need_their_role() {
 }
 
 #[tokio::test]
+async fn unread_exports_leave_memory_for_a_backup() {
+    let overrides = vec!["max_data_bytes=50000000".into()];
+    let options = ClusterOptions { has_tls: true, overrides, ..create_options(1) };
+    let cluster = start_cluster_with(options).await;
+    let client = Client::connect(create_role_options(&cluster, Role::Write)).await.unwrap();
+    // The copy exceeds the budget for copies, and the windows of its stream.
+    for index in 0..32 {
+        client.put(format!("key-{index}"), vec![b'v'; 1 << 20]).await.unwrap();
+    }
+    let [reader, admin] = [Role::Read, Role::Admin]
+        .map(|role| AdminClient::new(create_role_options(&cluster, role)).unwrap());
+    let range = admin.get_directory().await.unwrap().find_route(b"key").unwrap().range;
+    let records = Some(epochkv_kv::RecordSelection { since_s: None, omits_requests: true });
+    let query = epochkv_kv::SnapshotQuery { keys: Default::default(), records };
+    let query = epochkv_client::CopyQuery::Snapshot(query);
+    let _unread_copy = reader.get_endpoints()[0].open_copy(range, &query).await.unwrap();
+    let second_copy = reader.get_endpoints()[0].open_copy(range, &query).await;
+    assert_refused(second_copy, epochkv_client::RefusalReason::Overloaded, "too many other copies");
+    admin.get_endpoints()[0].open_backup(range).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_an_administrator_can_repeat_a_drain_pause_at_once() {
+    let cluster = start_secure_cluster().await;
+    let [reader, admin] = [Role::Read, Role::Admin]
+        .map(|role| AdminClient::new(create_role_options(&cluster, role)).unwrap());
+    let (reader, admin) = (&reader.get_endpoints()[0], &admin.get_endpoints()[0]);
+    let second = std::time::Duration::from_secs(1);
+    reader.set_drain_pause(1, true).await.unwrap();
+    tokio::time::sleep(4 * second).await;
+    reader.set_drain_pause(1, false).await.unwrap();
+    assert!(reader.set_drain_pause(2, true).await.unwrap() > second);
+    assert!(admin.set_drain_pause(3, true).await.unwrap() <= second);
+}
+
+#[tokio::test]
 async fn missing_wrong_and_revoked_credentials_are_refused() {
     let cluster = start_secure_cluster().await;
     let options = create_role_options(&cluster, Role::Read);

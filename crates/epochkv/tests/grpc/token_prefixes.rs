@@ -241,9 +241,18 @@ async fn operator_commands_are_logged_with_the_name_of_their_token() {
     let shop = AdminClient::new(fixture.options.clone()).unwrap();
     assert_refused(shop.configure(&OperatorCommand::Verify).await, PermissionDenied, "role admin");
 
+    assert_denied(shop.get_endpoints()[0].open_backup(range).await);
+    assert_refused(shop.get_endpoints()[0].get_fault_rules().await, PermissionDenied, "role admin");
+    for _ in 0..2 {
+        let record = epochkv_kv::RestoredRecord::VersionFloor(9);
+        let restore = fixture.client.write("shop/a", epochkv_kv::Operation::Restore(record.into()));
+        assert_refused(restore.await, PermissionDenied, "role admin");
+    }
+
     let read_log =
         || std::fs::read_to_string(fixture.cluster.get_layout().get_log_path(NodeId(1))).unwrap();
-    wait_until("the refusal is logged", async || read_log().contains("refused an operator")).await;
+    let has_refusals = async || read_log().matches("refused an operator").count() >= 4;
+    wait_until("the refusals are logged", has_refusals).await;
     let log = read_log();
     for expected in [
         ["received an operator command token_name=line-4 client=127.0.0.1:", "command=Initialize"],
@@ -251,7 +260,10 @@ async fn operator_commands_are_logged_with_the_name_of_their_token() {
         ["token_name=alice", "command=Restore"],
         ["token_name=alice", "command=ChangeRequestIds arguments=ReopenPermanentIds"],
         ["token_name=alice", r#"command=Configure arguments=Split { keys: [b"m\nx"]"#],
-        ["refused an operator command token_name=shop", "requires role admin"],
+        ["token_name=shop", "command=Configure reason=\"the operation requires role admin"],
+        ["refused an operator command token_name=shop", "command=Backup"],
+        ["refused an operator command token_name=shop", "command=GetFaultRules"],
+        ["refused an operator command token_name=shop", "command=Restore"],
     ] {
         let lines = log.lines().filter(|line| expected.iter().all(|text| line.contains(text)));
         assert_eq!(lines.count(), 1, "{expected:?} in {log}");

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bytes::Bytes;
 use epochkv_api::{NodeStatus, OperatorCommand};
 use epochkv_client::proto::key_value_client::KeyValueClient;
@@ -181,4 +183,48 @@ async fn running_watch_fails_when_another_cluster_takes_the_address() {
     });
     let outcome: Result<(), epochkv_client::Error> = outcome.await.unwrap();
     assert_refused(outcome, RefusalReason::Uninitialized, "cluster");
+}
+
+/// Returns `cursor`, which has one run, with `run_count` further ones and a matching checksum.
+fn extend_cursor(cursor: &str, run_count: u32) -> String {
+    type Run = (Bytes, u32, bool);
+    let bytes = URL_SAFE_NO_PAD.decode(cursor).unwrap();
+    let content = &bytes[..bytes.len() - 4];
+    // The runs are the last field.
+    let find_runs = |offset| match postcard::take_from_bytes::<Vec<Run>>(&content[offset..]) {
+        Ok((runs, [])) if runs.len() == 1 && runs[0].0.is_empty() => Some((offset, runs)),
+        _ => None,
+    };
+    let (offset, mut runs) =
+        (0..content.len()).find_map(find_runs).expect("the cursor has one run");
+    let since_s = runs[0].1;
+    let create_run =
+        |index: u32| (index.to_be_bytes().to_vec().into(), since_s, index.is_multiple_of(2));
+    runs.extend((0..run_count).map(create_run));
+    let mut bytes = postcard::to_extend(&runs, content[..offset].to_vec()).unwrap();
+    bytes.extend((xxhash_rust::xxh3::xxh3_64(&bytes) as u32).to_le_bytes());
+    URL_SAFE_NO_PAD.encode(bytes)
+}
+
+#[tokio::test]
+async fn cursor_with_many_runs_in_one_range_takes_little_memory_and_misses_no_change() {
+    let cluster = start_cluster(1).await;
+    let client = connect_client(&cluster, None).await;
+    // A copy of the prefix for each run would take 400 MB.
+    let (prefix, run_count) = (vec![b'p'; 4_000], 100_000);
+    let target = WatchTarget::Prefix(prefix.clone().into());
+    let cursor = client.watch(target.clone(), None).receive_update().await.unwrap().cursor;
+    let key = Bytes::from([&prefix[..], &15_001_u32.to_be_bytes()].concat());
+    client.put(key.clone(), "1").await.unwrap();
+    let mut watch = client.watch(target, Some(extend_cursor(&cursor, run_count)));
+    loop {
+        let update = timeout(TIMEOUT, watch.receive_update()).await.unwrap().unwrap();
+        if update.events.iter().any(|event| event.key == key) {
+            break;
+        }
+        assert!(!update.is_caught_up, "the watch has missed the key");
+    }
+    let admin = cluster.create_admin_client().unwrap();
+    let resident_bytes = admin.get_endpoints()[0].get_process_usage().await.unwrap().resident_bytes;
+    assert!(resident_bytes < 256 << 20, "resident_bytes is {resident_bytes}");
 }

@@ -60,3 +60,21 @@ async fn only_the_owner_can_read_data_and_markers() {
         files.iter().for_each(|file| check_mode(file, 0o600));
     }
 }
+
+#[test]
+fn check_as_root_names_a_file_that_the_owner_of_the_data_cannot_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let (data_path, token_path) = (directory.path().join("data"), directory.path().join("tokens"));
+    fs::create_dir(&data_path).unwrap();
+    // Only root can give a directory away, and any other user's check reads the files with that user's rights.
+    if std::os::unix::fs::chown(&data_path, Some(7000), None).is_err() {
+        return;
+    }
+    fs::write(&token_path, "admin 0123456789abcdef").unwrap();
+    let mut command = create_node_command(directory.path(), 7000, "token_file = 'tokens'");
+    command.arg("--check");
+    fs::set_permissions(&token_path, fs::Permissions::from_mode(0o600)).unwrap();
+    check_failure(&mut command, 2, "user 7000 owns data_directory");
+    std::os::unix::fs::chown(&token_path, Some(7000), None).unwrap();
+    assert!(command.status().unwrap().success());
+}

@@ -130,3 +130,21 @@ fn listener_outside_loopback_needs_credentials_or_the_insecure_flag() {
     check_failure(command.arg("--check"), 2, "listen.resp 0.0.0.0:7001 is not a loopback address");
     assert!(command.arg("--insecure").status().unwrap().success());
 }
+
+#[test]
+fn token_in_place_of_a_path_or_of_a_configuration_is_not_printed() {
+    const TOKEN: &str = "secret0123456789abcdef";
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("tokens"), format!("# A comment\nread {TOKEN}\n")).unwrap();
+    for (line, expected) in [
+        ("node --config tokens --check", "line 2"),
+        ("node --config tokens --id 1", "line 2"),
+        (&format!("get key --endpoints 127.0.0.1:1 --token-file {TOKEN}"), "--token-file"),
+    ] {
+        let mut command = common::create_command();
+        let output = command.args(line.split(' ')).current_dir(&directory).output().unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(2), "{line}: {message}");
+        assert!(message.contains(expected) && !message.contains(TOKEN), "{line}: {message}");
+    }
+}

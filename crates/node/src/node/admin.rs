@@ -14,11 +14,12 @@ use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
 const MAX_GENESIS_LEAD_MS: u64 = 20_000;
 
 impl Node {
-    /// Requests or releases a short pause of draining for the round of a snapshot. Returns the time until the pause starts.
-    pub fn set_drain_pause(&mut self, snapshot_id: u64, is_paused: bool) -> u64 {
+    /// Requests or releases a short pause of draining for the round of a snapshot. Returns the time until the pause starts,
+    /// which is longer unless the client `is_admin`.
+    pub fn set_drain_pause(&mut self, snapshot_id: u64, is_paused: bool, is_admin: bool) -> u64 {
         let (pause, now_us) = (&mut self.transactions.drain_pause, self.context.get_time_us());
         if is_paused {
-            return pause.request_pause(snapshot_id, now_us);
+            return pause.request_pause(snapshot_id, is_admin, now_us);
         }
         pause.release_pause(snapshot_id, now_us);
         0

@@ -1,6 +1,7 @@
 //! The pause of draining during a snapshot's round. No result depends on it: a round checks that nothing has drained.
 //!
 //! Queues grow during a pause, and any client that may read can request one. So each pause is short, and a gap follows it.
+//! Only an administrator's pause starts before the drains that the previous one has deferred are done.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,8 +18,12 @@ const MAX_SNAPSHOT_COUNT: usize = 1024;
 /// When this node's coordinators propose no drain.
 #[derive(Debug, Default)]
 pub(crate) struct DrainPause {
-    /// The monotonic times of the latest pause.
+    /// The monotonic times of the latest pause, which may not have started yet.
     interval_us: Option<Range<u64>>,
+    /// The pause before that one.
+    previous_us: Option<Range<u64>>,
+    /// Whether an administrator has scheduled the latest pause.
+    is_for_admin: bool,
     /// The snapshots that have requested it, and not yet released it.
     snapshot_ids: BTreeSet<u64>,
 }
@@ -27,20 +32,34 @@ impl DrainPause {
     /// Returns whether a drain that has been due since `due_us` may be proposed. Only the latest pause defers one, so
     /// repeated pauses starve no key.
     pub fn allows_drain(&self, due_us: u64, now_us: u64) -> bool {
-        self.interval_us.as_ref().is_none_or(|pause| match pause.contains(&due_us) {
+        let is_latest = self.is_for_admin || self.has_started(now_us);
+        let pause = if is_latest { &self.interval_us } else { &self.previous_us };
+        pause.as_ref().is_none_or(|pause| match pause.contains(&due_us) {
             true => now_us >= pause.end + RESUMPTION_FACTOR * (due_us - pause.start),
             false => !pause.contains(&now_us),
         })
     }
 
+    fn has_started(&self, now_us: u64) -> bool {
+        self.interval_us.as_ref().is_some_and(|interval| interval.start <= now_us)
+    }
+
     /// Joins the latest pause, or else schedules one. Returns the time until it starts.
-    pub fn request_pause(&mut self, snapshot_id: u64, now_us: u64) -> u64 {
+    pub fn request_pause(&mut self, snapshot_id: u64, is_admin: bool, now_us: u64) -> u64 {
+        if let Some(ended) = self.interval_us.take_if(|interval| interval.end <= now_us) {
+            self.previous_us = Some(ended);
+            self.snapshot_ids.clear();
+        }
         let start_us = match &self.interval_us {
-            Some(interval) if now_us < interval.end => interval.start,
-            ended => {
-                let start_us = ended.as_ref().map_or(0, |ended| ended.end + MIN_GAP_US).max(now_us);
+            Some(interval) if !is_admin || self.has_started(now_us) => interval.start,
+            _ => {
+                let get_gap_end_us = |ended: &Range<u64>| {
+                    let factor = if is_admin { 0 } else { RESUMPTION_FACTOR + 1 };
+                    ended.end + MIN_GAP_US.max(factor * (ended.end - ended.start))
+                };
+                let start_us = self.previous_us.as_ref().map_or(0, get_gap_end_us).max(now_us);
                 self.interval_us = Some(start_us..start_us + MAX_PAUSE_US);
-                self.snapshot_ids.clear();
+                self.is_for_admin = is_admin;
                 start_us
             }
         };
@@ -54,9 +73,12 @@ impl DrainPause {
     pub fn release_pause(&mut self, snapshot_id: u64, now_us: u64) {
         if self.snapshot_ids.remove(&snapshot_id)
             && self.snapshot_ids.is_empty()
-            && let Some(interval) = &mut self.interval_us
+            && let Some(interval) = self.interval_us.take()
         {
-            interval.end = interval.end.min(now_us);
+            self.interval_us = match interval.start <= now_us {
+                true => Some(interval.start..interval.end.min(now_us)),
+                false => None,
+            };
         }
     }
 }
@@ -68,7 +90,7 @@ mod tests {
     #[test]
     fn pause_ends_when_its_last_snapshot_releases_it() {
         let mut pause = DrainPause::default();
-        assert_eq!([1, 2].map(|snapshot_id| pause.request_pause(snapshot_id, 10)), [0, 0]);
+        assert_eq!([1, 2].map(|snapshot_id| pause.request_pause(snapshot_id, true, 10)), [0, 0]);
         pause.release_pause(1, 20);
         assert!(!pause.allows_drain(20, 20));
         pause.release_pause(2, 30);
@@ -78,7 +100,7 @@ mod tests {
     #[test]
     fn deferred_drains_resume_in_their_order_and_later_ones_at_once() {
         let mut pause = DrainPause::default();
-        pause.request_pause(1, 100);
+        pause.request_pause(1, true, 100);
         pause.release_pause(1, 200);
         let find_drain_time =
             |due_us| (due_us..).find(|&now_us| pause.allows_drain(due_us, now_us)).unwrap();
@@ -90,9 +112,25 @@ mod tests {
     fn repeated_requests_leave_gaps_for_draining() {
         let mut pause = DrainPause::default();
         let inactive_times_s = (0..20).filter(|&time_s| {
-            pause.request_pause(time_s, time_s * 1_000_000);
+            pause.request_pause(time_s, true, time_s * 1_000_000);
             pause.allows_drain(time_s * 1_000_000, time_s * 1_000_000)
         });
         assert_eq!(Vec::from_iter(inactive_times_s), [8, 17]);
+    }
+
+    #[test]
+    fn pause_for_another_role_follows_the_deferred_drains_of_the_previous_one() {
+        const SECOND_US: u64 = 1_000_000;
+        let mut pause = DrainPause::default();
+        pause.request_pause(1, false, 0);
+        assert_eq!(pause.request_pause(2, false, 8 * SECOND_US), 24 * SECOND_US);
+        let find_drain_time_s = |due_s: u64| {
+            (8..).find(|now_s| pause.allows_drain(due_s * SECOND_US, now_s * SECOND_US)).unwrap()
+        };
+        assert_eq!([0, 4, 7].map(find_drain_time_s), [8, 16, 22]);
+        // A release before the start does not shorten the gap.
+        pause.release_pause(2, 9 * SECOND_US);
+        assert_eq!(pause.request_pause(3, false, 10 * SECOND_US), 22 * SECOND_US);
+        assert_eq!(pause.request_pause(4, true, 10 * SECOND_US), 0);
     }
 }

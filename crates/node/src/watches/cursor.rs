@@ -18,6 +18,10 @@ const SMALL_RUN_COUNT: usize = 4;
 /// By how much a merge may move a position back. The lowest value that gives a small cursor is used. The highest is far
 /// below the retention of tombstones, and above the lag of an idle range's horizon.
 const MERGE_TOLERANCES_S: [u32; 5] = [0, 4, 8, 16, 32];
+/// The memory that a watch spends on the runs of a client's cursor that start inside a range.
+const MAX_INNER_RUN_BYTES: usize = 64 << 10;
+/// The approximate memory of a run and its subscription, without their keys.
+const RUN_OVERHEAD: usize = 256;
 
 /// The watch to which a cursor belongs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +73,26 @@ impl Cursor {
 
     pub fn is_small(&self) -> bool {
         self.runs.len() <= SMALL_RUN_COUNT
+    }
+
+    /// Merges the runs above [`MAX_INNER_RUN_BYTES`] into their predecessors, so that a cursor costs about as much memory as
+    /// the ranges of its `prefix` do in any watch.
+    pub fn merge_excess_runs(&mut self, prefix: &[u8], is_range_start: impl Fn(&[u8]) -> bool) {
+        let (mut key, mut inner_bytes) = (prefix.to_vec(), 0);
+        self.runs.dedup_by(|(suffix, position), (_, previous)| {
+            key.truncate(prefix.len());
+            key.extend_from_slice(suffix);
+            if is_range_start(&key) {
+                return false;
+            }
+            inner_bytes += key.len() + RUN_OVERHEAD;
+            let is_excess = inner_bytes > MAX_INNER_RUN_BYTES;
+            if is_excess {
+                previous.since_s = previous.since_s.min(position.since_s);
+                previous.needs_listing |= position.needs_listing;
+            }
+            is_excess
+        });
     }
 
     pub fn encode(&self) -> Bytes {

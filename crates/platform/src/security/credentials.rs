@@ -1,5 +1,6 @@
 //! A node's certificates and tokens together: their first load, and their reload at SIGHUP.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -55,6 +56,31 @@ impl Credentials {
             reloads: Arc::default(),
             token_file: config.token_file.clone(),
         })
+    }
+
+    /// Checks that no file is closed to the user who owns the data directory. [`Self::load`] as root cannot show that.
+    pub fn check_owner_access(config: &ServerConfig) -> Result<(), CredentialError> {
+        let Ok(directory) = config.data_directory.metadata() else { return Ok(()) };
+        let tls_files = config.tls.iter().flat_map(|files| {
+            [
+                ("tls.ca_file", &files.ca_file),
+                ("tls.certificate_file", &files.certificate_file),
+                ("tls.key_file", &files.key_file),
+            ]
+        });
+        let token_file = config.token_file.iter().map(|path| ("token_file", path));
+        let user_id = directory.uid();
+        for (field, path) in tls_files.chain(token_file).filter(|_| user_id != 0) {
+            let file = path.metadata().map_err(|error| CredentialError::new(field, path, error))?;
+            if file.uid() != user_id && file.mode() & 0o044 == 0 {
+                let reason = format!(
+                    "only user {} can read it, and user {user_id} owns data_directory",
+                    file.uid()
+                );
+                return Err(CredentialError::new(field, path, reason));
+            }
+        }
+        Ok(())
     }
 
     /// Reads the files again. One with an error keeps its previous content in effect.

@@ -149,8 +149,7 @@ impl Grant {
         }
     }
 
-    /// Checks that the token covers every key of `interval`. The error does not quote the bounds, because one of them can
-    /// come from another client's `SCAN` cursor.
+    /// Checks that the token covers every key of `interval`.
     pub fn require_interval(&self, interval: &KeyInterval) -> Result<(), AccessError> {
         match &self.restriction {
             Some(restriction) if !restriction.keys.contains_interval(interval) => Err(restriction

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore};
@@ -112,13 +112,10 @@ fn load_configs(files: &TlsFiles) -> Result<Configs, CredentialError> {
             .map_err(|error| CredentialError::new("tls.ca_file", &files.ca_file, error))?;
     }
     let chain = read_certificates("tls.certificate_file", &files.certificate_file)?;
-    let key = PrivateKeyDer::from_pem_file(&files.key_file).map_err(|error| match error {
-        rustls::pki_types::pem::Error::Io(error) => error.to_string(),
-        // Other PEM errors quote the file's content.
-        _ => "the file has no valid PEM private key".to_owned(),
-    });
-    let key =
-        key.map_err(|reason| CredentialError::new("tls.key_file", &files.key_file, reason))?;
+    let key = PrivateKeyDer::from_pem_file(&files.key_file).map_err(|error| {
+        let reason = describe_pem_error(error, "private key");
+        CredentialError::new("tls.key_file", &files.key_file, reason)
+    })?;
     build_configs(Arc::new(roots), &authorities, chain, key).map_err(|error| {
         CredentialError::new("tls.certificate_file", &files.certificate_file, error)
     })
@@ -168,13 +165,22 @@ fn read_certificates(
     field: &'static str,
     path: &Path,
 ) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .map_err(|error| CredentialError::new(field, path, error))?;
+    let certificates: Vec<_> =
+        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|error| {
+            CredentialError::new(field, path, describe_pem_error(error, "certificate"))
+        })?;
     if certificates.is_empty() {
         return Err(CredentialError::new(field, path, "the file has no PEM certificate"));
     }
     Ok(certificates)
+}
+
+/// The text of a syntax error quotes the file, which can hold a private key beside the `expected_content`.
+fn describe_pem_error(error: pem::Error, expected_content: &str) -> String {
+    match error {
+        pem::Error::Io(error) => error.to_string(),
+        _ => format!("the file has no valid PEM {expected_content}"),
+    }
 }
 
 #[cfg(test)]
@@ -212,6 +218,25 @@ mod tests {
         transfer_records(&mut client, &mut server)?;
         assert!(!server.is_handshaking());
         Ok(())
+    }
+
+    #[test]
+    fn error_about_a_malformed_file_does_not_quote_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = CertificateAuthority::open_or_create(directory.path()).unwrap();
+        let files = authority.issue_certificate("node-1", &[]).unwrap();
+        let combined = [&files.certificate_file, &files.key_file]
+            .map(|path| std::fs::read_to_string(path).unwrap())
+            .concat();
+        // The files are read in the opposite order.
+        for path in [&files.key_file, &files.certificate_file, &files.ca_file] {
+            for separator in [" ", "\\n", ""] {
+                std::fs::write(path, combined.replace('\n', separator)).unwrap();
+                let error = Tls::load(&files).err().unwrap().to_string();
+                let (_, reason) = error.split_once(path.to_str().unwrap()).unwrap();
+                assert!(reason.len() < 100 && reason.contains("PEM"), "{error}");
+            }
+        }
     }
 
     #[test]

@@ -49,11 +49,19 @@ pub fn rotate_token(directory: &Path, role: Role) -> Result<(), CredentialError>
             format!("the last rotation is unfinished; run --revoke-old-token {role} first");
         return Err(CredentialError::new("file", &old_path, reason));
     }
+    // The new token inherits the whole line, so that a rotation does not widen its access.
+    let is_current =
+        |words: &Vec<&str>| words.starts_with(&[role.get_name(), current_token.trim()]);
+    let current_line = lines.lines().map(|line| line.split_whitespace().collect()).find(is_current);
+    let Some(mut words) = current_line else {
+        let reason = format!(
+            "no line has the token of {role}.token with the role {role}, so its name and prefixes are unknown; \
+             add a line with a new token, and write that token to {role}.token"
+        );
+        return Err(CredentialError::new("file", &token_file, reason));
+    };
     let token = generate_token();
-    // The new token inherits the name and the prefixes, so that a rotation does not widen its access.
-    let current_line = lines.lines().find(|line| has_token(line, &current_token));
-    let mut words = Vec::from_iter(current_line.unwrap_or_default().split_whitespace().skip(2));
-    words.splice(..0, [role.get_name(), token.trim()]);
+    words[1] = token.trim();
     write_file(&old_path, &current_token, SECRET_MODE)?;
     write_file(&token_file, &format!("{}\n{}\n", lines.trim_end(), words.join(" ")), SECRET_MODE)?;
     write_file(&client_path, &token, SECRET_MODE)
@@ -99,6 +107,22 @@ fn read_file(path: &Path) -> Result<String, CredentialError> {
 mod tests {
     use super::super::{Authenticator, Grant};
     use super::*;
+
+    #[test]
+    fn rotation_is_refused_if_no_line_has_the_current_token() {
+        let directory = tempfile::tempdir().unwrap();
+        let directory = directory.path();
+        let token_file = create_token_files(directory).unwrap();
+        let client_path = get_token_path(directory, Role::Write);
+        let token = read_file(&client_path).unwrap();
+        for lines in [String::new(), format!("#write {token}"), format!("read {token}")] {
+            fs::write(&token_file, &lines).unwrap();
+            let error = rotate_token(directory, Role::Write).unwrap_err().to_string();
+            assert!(error.contains("no line has the token of write.token"), "{error}");
+            assert_eq!(read_file(&token_file).unwrap(), lines);
+            assert_eq!(read_file(&client_path).unwrap(), token);
+        }
+    }
 
     #[test]
     fn rotation_keeps_the_name_and_the_prefixes() {

@@ -33,7 +33,7 @@ fn push_commands(pipeline: &mut Pipeline, commands: &str) {
                 command.unwrap().into_task((name == "once-mset").then(|| "id".into()))
             }
             "scan" => {
-                let (scan, filter) = parse_scan(&[key], &CursorTable::new()).unwrap();
+                let (scan, filter) = parse_scan(&[key], &CursorTable::new(), None).unwrap();
                 Task::Scan { scan, filter }
             }
             _ => {

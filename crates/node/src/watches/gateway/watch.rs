@@ -106,14 +106,20 @@ impl Watch {
         let mut segments = SegmentMap::new(request.target.to_interval(), Segment::default());
         let (mut key_version, mut cursor) = (0, None);
         if let Some(bytes) = request.cursor {
-            let decoded = Cursor::decode(&bytes, scope)?;
+            let mut decoded = Cursor::decode(&bytes, scope)?;
+            decoded.merge_excess_runs(prefix, |key| {
+                context
+                    .get_directory()
+                    .find_route(key)
+                    .is_some_and(|route| route.interval.start == key)
+            });
             for (suffix, position) in &decoded.runs {
                 let keys = KeyInterval { start: [&prefix[..], suffix].concat().into(), end: None };
                 segments.update_keys(&keys, |segment| segment.position = Some(*position));
             }
             key_version = decoded.key_version;
             cursor = Some(PublishedCursor {
-                bytes,
+                bytes: decoded.encode(),
                 is_small: decoded.is_small(),
                 created_at_us: now_us,
             });
