@@ -1,6 +1,7 @@
 //! The crate's integration tests. They share one executable, so they run concurrently.
 
 mod condition_digests;
+mod delta_memory;
 mod examples;
 mod id_removal;
 mod lost_records;

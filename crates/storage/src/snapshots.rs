@@ -368,6 +368,12 @@ impl<F: FileSystem> SnapshotChunks<F> {
         self.file_size
     }
 
+    /// Returns the size of the increments in bytes.
+    pub fn get_increment_bytes(&self) -> u64 {
+        let first = self.chain.sections[1..].iter().flatten().next();
+        first.map_or(0, |section| self.file_size - section.start_offset)
+    }
+
     /// Limits the iteration to the section at `index`, from its start. The base has index 0.
     pub fn select_section(&mut self, index: usize) {
         (self.unread_sections, self.offset) = (index..index + 1, None);

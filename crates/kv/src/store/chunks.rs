@@ -53,14 +53,15 @@ impl Store {
     /// Imports the next chunk: of a full export into `Store::new(0)`, or of a delta into an older
     /// copy of the same range. After an error the store holds a part of the chunk.
     pub fn load_chunk(&mut self, chunk: &[u8]) -> Result<(), DecodeError> {
-        self.read_chunk(chunk, |table, entries| table.load_entries(entries))
+        self.read_chunk(chunk, |table, entries, _| table.load_entries(entries))
     }
 
-    /// Imports the store-wide fields of `chunk`, and passes each run of records to `handle_entries` with its table.
+    /// Imports the store-wide fields of `chunk`, and passes each run of records to `handle_entries` with its table,
+    /// and with the bytes from its section on.
     pub(super) fn read_chunk<'a>(
         &mut self,
         chunk: &'a [u8],
-        mut handle_entries: impl FnMut(&mut dyn StoreTable, &[Entry<'a>]),
+        mut handle_entries: impl FnMut(&mut dyn StoreTable, &[Entry<'a>], &'a [u8]),
     ) -> Result<(), DecodeError> {
         let mut reader = Reader(chunk);
         match reader.read_byte().ok_or(DecodeError::Malformed("chunk header"))? {
@@ -72,7 +73,7 @@ impl Store {
             (self.requests.retention, self.requests.removal) = Default::default();
         }
         let mut entries = Vec::new();
-        while let Some(tag) = reader.read_byte() {
+        while let (sections, Some(tag)) = (reader.0, reader.read_byte()) {
             match tag {
                 section_tags::FIELDS => {
                     self.load_fields(&mut reader).ok_or(DecodeError::Malformed("store fields"))?;
@@ -112,7 +113,7 @@ impl Store {
                         .ok_or(DecodeError::Malformed("section tag"))?;
                     read_entries(&mut reader, |entry| table.is_valid_entry(entry), &mut entries)
                         .ok_or(DecodeError::Malformed("table records"))?;
-                    handle_entries(table, &entries);
+                    handle_entries(table, &entries, sections);
                 }
             }
         }
@@ -210,6 +211,24 @@ fn write_entries(tag: u8, entries: &[Entry], chunk: &mut Vec<u8>) {
     }
 }
 
+#[inline]
+fn read_entry<'a>(reader: &mut Reader<'a>, prefix: &'a [u8]) -> Option<Entry<'a>> {
+    Some(Entry { prefix, suffix: reader.read_sized()?, value: reader.read_sized()? })
+}
+
+/// Iterates over the key records at the start of `sections`, which [`Store::read_chunk`] has accepted.
+pub(super) fn iter_key_entries(sections: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    let (mut reader, mut prefix, mut remaining_count) = (Reader(sections), &[][..], 0);
+    std::iter::from_fn(move || {
+        if remaining_count == 0 {
+            reader.0 = reader.0.strip_prefix(&[section_tags::KEYS])?;
+            (prefix, remaining_count) = (reader.read_sized()?, reader.read_varint()?);
+        }
+        remaining_count -= 1;
+        read_entry(&mut reader, prefix)
+    })
+}
+
 /// Reads one section into `entries`, and checks that they are valid, sorted and not empty.
 fn read_entries<'a>(
     reader: &mut Reader<'a>,
@@ -219,7 +238,7 @@ fn read_entries<'a>(
     entries.clear();
     let prefix = reader.read_sized()?;
     for _ in 0..reader.read_varint()? {
-        let entry = Entry { prefix, suffix: reader.read_sized()?, value: reader.read_sized()? };
+        let entry = read_entry(reader, prefix)?;
         if !is_valid(entry) || entries.last().is_some_and(|last| last.suffix >= entry.suffix) {
             return None;
         }

@@ -1,6 +1,6 @@
 //! Spreads the independent steps of a recovery over threads. No result depends on their count or their timing.
 
-use std::sync::Mutex;
+use std::sync::{Condvar, Mutex};
 
 use epochkv_consensus::LogPosition;
 use epochkv_storage::{FileSystem, LogOutline, RecoveredBatches, StorageError, read_log};
@@ -40,6 +40,41 @@ pub(super) fn map_in_parallel<T: Send, R: Send>(
     });
     results.sort_unstable_by_key(|&(index, _)| index);
     results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// The memory that the threads of a recovery may hold together beyond their results.
+pub(super) struct MemoryBudget {
+    max_bytes: u64,
+    held_bytes: Mutex<u64>,
+    released: Condvar,
+}
+
+/// A share of a [`MemoryBudget`], until it is dropped.
+pub(super) struct BudgetShare<'a> {
+    budget: &'a MemoryBudget,
+    size: u64,
+}
+
+impl MemoryBudget {
+    pub fn new(max_bytes: u64) -> Self {
+        Self { max_bytes, held_bytes: Mutex::new(0), released: Condvar::new() }
+    }
+
+    /// Waits until `size` fits. A size above the whole budget waits until nothing else is held.
+    pub fn acquire_share(&self, size: u64) -> BudgetShare<'_> {
+        let size = size.min(self.max_bytes);
+        let held_bytes = self.held_bytes.lock().expect("no holder of the lock panics");
+        let result = self.released.wait_while(held_bytes, |held| *held + size > self.max_bytes);
+        *result.expect("no holder of the lock panics") += size;
+        BudgetShare { budget: self, size }
+    }
+}
+
+impl Drop for BudgetShare<'_> {
+    fn drop(&mut self) {
+        *self.budget.held_bytes.lock().expect("no holder of the lock panics") -= self.size;
+        self.budget.released.notify_all();
+    }
 }
 
 /// One batch of the log, up to its first record that cannot be decoded.
@@ -132,8 +167,24 @@ fn decode_batch(
 #[cfg(test)]
 mod tests {
     use std::sync::Barrier;
+    use std::sync::atomic::{AtomicU64, Ordering};
 
     use super::*;
+
+    #[test]
+    fn threads_hold_no_more_than_the_budget_unless_one_share_exceeds_it() {
+        let (budget, held_bytes) = (MemoryBudget::new(10), AtomicU64::new(0));
+        map_in_parallel([0, 4, 6, 30].repeat(50), 8, |size| {
+            let _share = budget.acquire_share(size);
+            let other_bytes = held_bytes.fetch_add(size, Ordering::SeqCst);
+            std::thread::sleep(std::time::Duration::from_micros(100));
+            held_bytes.fetch_sub(size, Ordering::SeqCst);
+            assert!(
+                size == 0 || other_bytes == 0 || other_bytes + size <= 10,
+                "{other_bytes} + {size}"
+            );
+        });
+    }
 
     #[test]
     fn results_keep_their_order_when_all_threads_take_part() {

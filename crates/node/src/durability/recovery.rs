@@ -15,7 +15,7 @@ use super::salvage::{SalvagedRange, find_snapshot_writer};
 use super::trust::{MarkerComparison, assess_boot};
 use super::{Checkpointer, PositionFiles, SetAsideFiles, SnapshotWorker, Storage, TrustAssessor};
 use crate::range::SnapshotError;
-use crate::{NodeConfig, Time};
+use crate::{ClusterVersion, NodeConfig, Time};
 
 /// Why a node cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -95,6 +95,7 @@ pub(crate) fn recover_node<F: FileSystem>(
         lost,
         remnants,
         log_damage,
+        record_version,
         ..
     } = replay_directory(config, boot, &data, &summary, now)?;
 
@@ -117,7 +118,7 @@ pub(crate) fn recover_node<F: FileSystem>(
             reason,
             "the log is damaged; every replica is unusable until it has caught up"
         );
-        let position = save_replicas(&mut node, &mut files, &data);
+        let position = save_replicas(&mut node, &mut files, record_version, &data);
         salvage_position = Some(position.map_err(OpenError::from_save_error)?);
         if summary.damage.is_some() {
             epochkv_storage::set_aside_log(&data, boot.0)?;
@@ -128,6 +129,9 @@ pub(crate) fn recover_node<F: FileSystem>(
     let host = node.context.get_config().info.host.clone();
     node.context.links.set_clock_source(&host, marker.2);
     migrate_directory(&data, &mut node.context)?;
+    let mut metadata = node.context.get_metadata().clone();
+    metadata.format_version = metadata.format_version.max(record_version);
+    node.context.replay_metadata(metadata);
     let may_lack_frame = summary.may_lack_last_frame();
     let (marker, recorder) =
         assess_boot(&mut node, marker, log_damage.is_some(), may_lack_frame, position_files)?;
@@ -180,11 +184,13 @@ fn set_aside_snapshots<F: FileSystem>(
 fn save_replicas<F: FileSystem>(
     node: &mut RecoveredNode,
     files: &mut BTreeMap<RangeId, SnapshotHeader>,
+    record_version: ClusterVersion,
     data: &F,
 ) -> Result<u64, StorageError> {
     let positions = files.values().map(|header| LogPosition(header.position));
     let position = positions.fold(node.context.log.get_last_position(), Ord::max) + 1;
-    let header = create_header(position, &node.context);
+    let mut header = create_header(position, &node.context);
+    header.cluster_version = header.cluster_version.max(record_version.0);
     for range in node.ranges.iter_mut().filter(|range| range.data.dirty_since.is_some()) {
         range.replica.lower_trust(DiskTrust::Unusable);
     }

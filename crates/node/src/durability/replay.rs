@@ -13,16 +13,19 @@ use super::deferred_records::DeferredRecords;
 use super::file_queue::estimate_file_bytes;
 use super::log_summary::LogSummary;
 use super::migration::migrate_snapshot;
-use super::parallel::{LogWindows, map_in_parallel};
+use super::parallel::{LogWindows, MemoryBudget, map_in_parallel};
 use super::salvage::{Defect, LoggedCommits, SalvagedRange};
 use super::set_aside::SetAsideFiles;
 use super::snapshot_reader::{LoadedFile, SnapshotContent, load_file};
 use crate::context::NodeContext;
-use crate::format::{LogRecord, Metadata, SnapshotPart};
+use crate::format::{LogRecord, Metadata, SnapshotPart, VersionedContent};
 use crate::job::AppendedFile;
 use crate::log_buffer::LogBuffer;
 use crate::range::{RangeTable, RemovedRange, ReplayedClosings, SnapshotBuilder, SnapshotError};
 use crate::{ClusterVersion, NodeConfig, Time};
+
+/// The increments that the threads of a start hold together, in multiples of the buffer budget. No client uses that yet.
+const INCREMENT_BUDGET_COUNT: u64 = 4;
 
 /// The parts of a node that its disk determines.
 pub(crate) struct RecoveredNode {
@@ -61,6 +64,8 @@ pub(super) struct Replayed {
     pub commits: LoggedCommits,
     /// Why the log lacks batches. Any replica may then be older than it was, and whole replicas may be missing.
     pub log_damage: Option<String>,
+    /// The cluster version that the replayed records need. The metadata has a lower one if its latest record is lost.
+    pub record_version: ClusterVersion,
 }
 
 struct Replay {
@@ -80,6 +85,7 @@ struct Replay {
     snapshots: BTreeMap<RangeId, (SnapshotBuilder, LogPosition)>,
     deferred: DeferredRecords,
     thread_count: usize,
+    record_version: ClusterVersion,
 }
 
 /// Replays the data directory `data`, whose log has `summary`.
@@ -120,10 +126,13 @@ pub(super) fn replay_directory<F: FileSystem>(
         snapshots: BTreeMap::new(),
         deferred: DeferredRecords::default(),
         thread_count: data.get_reader_count(),
+        record_version: ClusterVersion::V1,
     };
     let ids = Snapshots::new(data.clone()).list()?.into_iter();
     let files = ids.map(|id| (RangeId(id), Snapshots::new(data.clone()))).collect();
-    let load = |(id, snapshots)| (id, load_file(&snapshots, id));
+    let buffer_bytes = replay.node.context.get_settings().get_buffer_budget_bytes() as u64;
+    let budget = MemoryBudget::new(INCREMENT_BUDGET_COUNT * buffer_bytes);
+    let load = |(id, snapshots)| (id, load_file(&snapshots, id, &budget));
     for (id, file) in map_in_parallel(files, replay.thread_count, load) {
         replay.install_file(id, file, summary)?;
     }
@@ -227,6 +236,7 @@ impl Replay {
                 }
                 self.node.context.log.record_batch(batch.position, batch.size);
                 for record in batch.records {
+                    self.record_version = record.get_min_version().max(self.record_version);
                     self.replay_record(batch.position, record)?;
                 }
                 batch.error.map_or(Ok(()), Err)?;
@@ -550,6 +560,7 @@ impl Replay {
             remnants,
             commits,
             log_damage,
+            record_version: self.record_version,
         }
     }
 }

@@ -6,6 +6,7 @@ use epochkv_kv::{LostRecords, RestoredRecord, Store};
 use epochkv_storage::{FileSystem, SnapshotChunks, SnapshotHeader, Snapshots};
 
 use super::OpenError;
+use super::parallel::MemoryBudget;
 use super::salvage::Defect;
 use crate::format::{SnapshotChunk, SnapshotPart};
 use crate::range::{RemovedRange, SnapshotBuilder, SnapshotError};
@@ -45,19 +46,21 @@ pub(super) struct LoadedFile {
     pub damage: Option<Defect>,
 }
 
-/// Loads what is sound of the file of range `id`. A damaged header is an error.
+/// Loads what is sound of the file of range `id`. A damaged header is an error. Its increments count in `budget`.
 pub(super) fn load_file<F: FileSystem>(
     snapshots: &Snapshots<F>,
     id: RangeId,
+    budget: &MemoryBudget,
 ) -> Result<LoadedFile, OpenError> {
-    match snapshots.read(id.0).map_err(OpenError::from).and_then(load_snapshot) {
+    match snapshots.read(id.0).map_err(OpenError::from).and_then(|file| load_snapshot(file, budget))
+    {
         // A read can fail once. The checksums prove a reading that succeeds.
         Err(OpenError::Storage(error)) if error.is_damage() => {
             tracing::warn!(range = id.0, %error, "the snapshot is read again");
         }
         result => return result,
     }
-    match load_snapshot(snapshots.read_uncached(id.0)?) {
+    match load_snapshot(snapshots.read_uncached(id.0)?, budget) {
         Err(OpenError::Storage(error)) if error.is_damage() => {
             let mut defect = Defect::new(error);
             let (header, mut chunks) = snapshots.read(id.0)?;
@@ -74,7 +77,9 @@ pub(super) fn load_file<F: FileSystem>(
 /// Loads an intact file. Damage is an error.
 fn load_snapshot<F: FileSystem>(
     (header, mut chunks): (SnapshotHeader, SnapshotChunks<F>),
+    budget: &MemoryBudget,
 ) -> Result<LoadedFile, OpenError> {
+    let _share = budget.acquire_share(chunks.get_increment_bytes());
     let (mut content, mut delta_chunks) = (None, Vec::new());
     let increment_count = chunks.get_increment_count();
     for index in increment_count.min(1)..=increment_count {

@@ -2,7 +2,7 @@
 
 use epochkv_consensus::DiskTrust;
 use epochkv_control::{ClusterVersion, ConfigCommand};
-use epochkv_kv::{Command, Condition, Operation};
+use epochkv_kv::{Command, Condition, Deadline, Expiry, LifetimeOperation, Operation};
 use epochkv_node::{Request, salvage_directories};
 use epochkv_storage::{
     Caching, FileHandle, FileSystem, MemoryFileSystem, ReadFault, SnapshotHeader, Snapshots,
@@ -193,6 +193,33 @@ fn crash_while_a_damaged_log_is_replaced_keeps_the_sound_writes_and_trusts_nothi
         }
         assert_eq!(read_value(&data), expected, "seed {seed}");
     }
+}
+
+/// The checkpoint of a full disk logs the replayed measurements of durations again, which need cluster version 5.
+#[test]
+fn node_that_has_lost_its_metadata_takes_the_version_of_its_other_records() {
+    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let mut process = Process::start_at(ClusterVersion::V5, 1, &data, &marker)
+        .apply_genesis_at(ClusterVersion::V5);
+    (0..300).for_each(|_| drop(process.run_step([])));
+    for number in 0..40 {
+        let deadline = Deadline { unix_ms: process.now.wall_ms + 600_000, ttl_ms: 600_000 };
+        let operation = Operation::from(LifetimeOperation::Put {
+            value: vec![7; 50_000].into(),
+            condition: Condition::Always,
+            returns_previous: false,
+            expiry: Expiry::Relative(deadline),
+        });
+        let (key, request_id) = (format!("key-{number}").into(), "put".into());
+        process.run_step([Request::Write(Command { key, request_id, operation })]);
+    }
+    data.remove_file("0.segment").unwrap();
+
+    let mut fixture = Fixture { process: Process::start(2, &data, &marker), data, marker };
+    fixture.process.node.set_disk_full(true);
+    (0..200).for_each(|_| fixture.run_step([]));
+    assert_ne!(fixture.process.get_counter("checkpoint"), 0);
+    assert_eq!(fixture.process.node.get_status().cluster_version, ClusterVersion::V5);
 }
 
 /// Otherwise the node would join any cluster, and its epochs would supersede that cluster's.
