@@ -606,6 +606,11 @@ impl NodeContext {
         self.capacity.record_free_disk_space(free_bytes);
     }
 
+    /// See [`Capacity::grant_urgent_share`].
+    pub fn grant_urgent_share(&mut self, id: RangeId) {
+        self.capacity.grant_urgent_share(id);
+    }
+
     /// See [`Capacity::reserve_image_space`].
     pub fn reserve_image_space(&mut self, size: u64) {
         self.capacity.reserve_image_space(size);

@@ -1,6 +1,6 @@
 # With many ranges and almost no free space, a member that missed no write does not catch up, or exits
 
-Open. An independent test of the limits on images, by a model, found it. It needs a free space of about 2 kB per replica or less, far below `min_free_disk_bytes`.
+Partly fixed. An independent test of the limits on images, by a model, found it. It needs a free space of about 2 kB per replica or less, far below `min_free_disk_bytes`.
 
 **Symptom.** Node 3 of 3 is paused for 7 s, in which clients only read. Node 2 is killed 12 s after it resumes.
 
@@ -18,15 +18,17 @@ Open. An independent test of the limits on images, by a model, found it. It need
 **Failed attempt.** With a minimum share of 1 KiB, the 1,000 ranges stay readable, but the disk ends with 0 free blocks (one run). That turns the first row into the last ones,
 in which the node loses all of its ranges, so it was not kept.
 
-**Untried.** Charge each catch-up a fixed overhead against one budget of the node, and spend it on ranges without a majority first. That would prevent the exit, but the
-ranges beyond the budget would still stall: at 2.5 kB each, 1,000 ranges do not fit into 1.5 MiB.
+**Fix.** A range with waiting requests gets a share of 1 KiB. Each counts as 4 KiB against half of the free space, until the next checkpoint.
 
-**Tests.** `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` (`crates/simulator/tests/regressions/full_disk_images.rs`) is the expected failure for the first cause.
+**What remains.** The ranges beyond that budget still stall: at 2.5 kB each, 1,000 ranges do not fit into 1.5 MiB. The even shares still omit that overhead. With release 0.4.0, 3,000 ranges and
+a second node stopped, 1,700 and 2,200 free bytes per replica took the disk to 0 blocks, but the node did not exit in any of four runs.
+
+**Tests.** `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` (`crates/simulator/tests/regressions/full_disk_images.rs`) fails without the fix.
 `full_member_fetches_empty_deltas_that_are_within_its_shares` is its control. The simulator's reported free space does not fall with its writes, so the expected failure for the exit
 is a script, `tests/known_issues/core/catch_up_fills_disk.py`.
 
 ## Record
 
 - Class: B
-- State: Open at 0.3.0
+- State: Partly fixed after 0.4.0
 - Test: `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica`

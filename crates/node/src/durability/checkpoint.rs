@@ -38,20 +38,23 @@ struct Checkpoint {
     target: LogPosition,
     pending_files: FileQueue,
     next_search_us: u64,
-    /// `None` after a failed write. The node then does not limit the writes of its ranges, which could last indefinitely.
-    progress: Option<CheckpointProgress>,
+    progress: CheckpointProgress,
+    has_failed_write: bool,
 }
 
 impl Checkpoint {
     fn new(context: &NodeContext) -> Self {
         let target = context.log.get_next_position();
         let start_log_bytes = context.log.get_retained_bytes();
-        let progress = Some(CheckpointProgress {
-            start_log_bytes,
-            written_file_count: 0,
-            pending_file_count: 0,
-        });
-        Self { target, pending_files: FileQueue::default(), next_search_us: 0, progress }
+        let progress =
+            CheckpointProgress { start_log_bytes, written_file_count: 0, pending_file_count: 0 };
+        Self {
+            target,
+            pending_files: FileQueue::default(),
+            next_search_us: 0,
+            progress,
+            has_failed_write: false,
+        }
     }
 
     fn is_needed(&self, dirty_since: Option<LogPosition>) -> bool {
@@ -214,8 +217,11 @@ impl Checkpointer {
     pub fn update_log_backlog(&self, context: &mut NodeContext) {
         let (log_bytes, max_log_bytes) =
             (context.log.get_retained_bytes(), context.get_settings().max_log_bytes);
-        let backlog = (self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.progress))
-            .map(|progress| progress.compute_backlog(log_bytes, max_log_bytes))
+        // A full disk refuses growth anyway, and only deletes can make the file fit that it has rejected.
+        let is_disk_full = context.get_capacity().is_disk_full();
+        let backlog = (self.checkpoint.as_ref())
+            .filter(|checkpoint| !(checkpoint.has_failed_write && is_disk_full))
+            .map(|checkpoint| checkpoint.progress.compute_backlog(log_bytes, max_log_bytes))
             .unwrap_or_default();
         if backlog == LogBacklog::Excessive && context.log_backlogs.get_own_backlog() != backlog {
             context.count_event("log_backlog_limits_writes");
@@ -297,9 +303,7 @@ impl Checkpointer {
         self.has_job = false;
         match result {
             Ok(WrittenFiles { header, appended_files }) => {
-                if let Some(Checkpoint { progress: Some(progress), pending_files, .. }) =
-                    &mut self.checkpoint
-                {
+                if let Some(Checkpoint { progress, pending_files, .. }) = &mut self.checkpoint {
                     progress.written_file_count += ids.len() as u64;
                     progress.pending_file_count = pending_files.get_file_count() as u64;
                 }
@@ -319,7 +323,8 @@ impl Checkpointer {
                 self.files.retain(|id, _| !ids.contains(id));
                 // The checkpoint keeps its target and its other files, so that it ends although errors recur.
                 if let Some(checkpoint) = &mut self.checkpoint {
-                    (checkpoint.pending_files, checkpoint.progress) = Default::default();
+                    checkpoint.pending_files = FileQueue::default();
+                    checkpoint.has_failed_write = true;
                     checkpoint.next_search_us = context.get_time_us() + RETRY_INTERVAL_US;
                 }
                 // A range may have been split since the job started. Its parts have no file, and depend on its own.

@@ -1,9 +1,9 @@
 //! Decides whether the stored data of this node and of its peers leaves room for a write.
 //!
 //! Every write stores a request record, so the deletes, resolves and counter updates that a full node accepts also take
-//! memory. They get a reserve. Once that is exhausted, only a delete that frees more than it stores is accepted.
+//! memory and disk space. They get a reserve. Once that is exhausted, only a delete that frees more than it stores is accepted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_consensus::{LogPosition, NodeId, RangeId};
 use epochkv_kv::MemoryUse;
@@ -21,6 +21,15 @@ const EXEMPTION_END_PERCENT: u64 = 80;
 const LOG_RESERVE_BYTES: u64 = 32 << 20;
 /// The most that one replica takes of that reserve. All replicas together may take this much however little is free.
 const MAX_RESERVE_SHARE_BYTES: u64 = 64 << 10;
+/// The share of a replica whose range has waiting requests. It covers a delta without records.
+const URGENT_SHARE_BYTES: u64 = 1 << 10;
+/// The disk space that such a catch-up takes until the next checkpoint, with the switch that names the node again.
+const CATCH_UP_COST_BYTES: u64 = 4 << 10;
+/// On a full disk, the records may grow by the free space divided by this. Each is in the log, in a snapshot file, and in
+/// the file that replaces that.
+const FREE_BYTES_PER_RECORD_BYTE: u64 = 4;
+/// Below this free space they may not grow at all, because the log's next segment does not fit.
+const MIN_FREE_BYTES_FOR_RECORDS: u64 = LOG_RESERVE_BYTES / 2;
 
 /// From this share of the process's memory limit, in percent, its resident memory makes a node full.
 const FULL_RESIDENT_PERCENT: u64 = 90;
@@ -64,6 +73,10 @@ pub(crate) struct Capacity {
     /// Whether the node is rebuilding replicas from a donor that has an exemption, and so exempts the records that arrive.
     is_receiving_exempt_records: bool,
     is_disk_full: bool,
+    /// The size of the replicas when the disk became full.
+    disk_base: Option<MemoryUse>,
+    /// The ranges that have got [`URGENT_SHARE_BYTES`] since the last checkpoint.
+    urgent_ranges: BTreeSet<RangeId>,
     /// Whether the node has rebuilt its replicas, and must vote in them before it can remove its set-aside files.
     is_finishing_rebuild: bool,
     /// The stored size up to which moves leave the disk above its minimum of free space, if that was measured.
@@ -116,6 +129,7 @@ impl Capacity {
         if !is_full {
             self.image_bytes = 0;
             self.installed_images.clear();
+            self.urgent_ranges.clear();
         }
     }
 
@@ -129,6 +143,7 @@ impl Capacity {
     /// Notes that the snapshot files include the batches below `target`.
     pub fn record_checkpoint(&mut self, target: LogPosition) {
         self.earlier_log.take_if(|&mut (position, _)| position <= target);
+        self.urgent_ranges.clear();
     }
 
     pub fn record_free_disk_space(&mut self, free_bytes: u64) {
@@ -145,6 +160,30 @@ impl Capacity {
     pub fn get_reserve_share_bytes(&self, replica_count: usize) -> u64 {
         let total_bytes = (self.get_unreserved_disk_bytes() / 8).max(MAX_RESERVE_SHARE_BYTES);
         (total_bytes / replica_count.max(1) as u64).min(MAX_RESERVE_SHARE_BYTES)
+    }
+
+    /// Returns the share that range `id` has, however many replicas there are.
+    pub fn get_urgent_share_bytes(&self, id: RangeId) -> u64 {
+        if self.urgent_ranges.contains(&id) { URGENT_SHARE_BYTES } else { 0 }
+    }
+
+    /// Gives [`URGENT_SHARE_BYTES`] to range `id`, unless such catch-ups would take over half of the unreserved space.
+    pub fn grant_urgent_share(&mut self, id: RangeId) {
+        let budget_bytes = (self.get_unreserved_disk_bytes() / 2).max(MAX_RESERVE_SHARE_BYTES);
+        if (self.urgent_ranges.len() as u64) < budget_bytes / CATCH_UP_COST_BYTES {
+            self.urgent_ranges.insert(id);
+        }
+    }
+
+    /// Returns whether the request records and tombstones in `memory` have taken their share of a full disk.
+    fn has_used_disk_reserve(&self, memory: MemoryUse) -> bool {
+        let Some((base, free_bytes)) = self.disk_base.zip(self.free_disk_bytes) else {
+            return false;
+        };
+        let growth_bytes = (memory.record_bytes.saturating_sub(base.record_bytes))
+            .min(memory.stored_bytes.saturating_sub(base.stored_bytes));
+        free_bytes < MIN_FREE_BYTES_FOR_RECORDS
+            || growth_bytes > self.get_unreserved_disk_bytes() / FREE_BYTES_PER_RECORD_BYTE
     }
 
     /// Returns the free disk space that remains once the logged data has its snapshot files.
@@ -276,7 +315,9 @@ impl Capacity {
             .then(|| self.base_record_bytes.unwrap_or(memory.record_bytes));
         self.base_stored_bytes = (memory.stored_bytes > limit_bytes)
             .then(|| self.base_stored_bytes.unwrap_or(memory.stored_bytes));
+        self.disk_base = self.is_disk_full.then(|| self.disk_base.unwrap_or(memory));
         let fullness = match self.base_record_bytes {
+            _ if self.has_used_disk_reserve(memory) => Fullness::Exhausted,
             Some(base_bytes)
                 if memory.stored_bytes - limit_bytes > reserve_bytes
                     && memory.record_bytes > base_bytes + reserve_bytes =>
@@ -379,6 +420,38 @@ mod tests {
             list_fullness([(80, 5), (81, 5), (90, 14), (92, 16), (85, 9), (76, 0)]),
             [Available, Full, Full, Exhausted, Full, Available]
         );
+    }
+
+    #[test]
+    fn urgent_shares_take_half_of_the_free_space_until_a_checkpoint() {
+        let mut capacity = Capacity::default();
+        capacity.record_free_disk_space(200 * CATCH_UP_COST_BYTES);
+        let count_granted = |capacity: &mut Capacity, ids: std::ops::Range<u64>| {
+            ids.clone().for_each(|id| capacity.grant_urgent_share(RangeId(id)));
+            ids.filter(|&id| capacity.get_urgent_share_bytes(RangeId(id)) > 0).count()
+        };
+        assert_eq!(count_granted(&mut capacity, 0..1_000), 100);
+        assert_eq!(count_granted(&mut capacity, 1_000..2_000), 0);
+        capacity.record_checkpoint(LogPosition(1));
+        assert_eq!(count_granted(&mut capacity, 1_000..2_000), 100);
+    }
+
+    #[test]
+    fn records_on_a_full_disk_take_a_quarter_of_its_free_space_until_they_expire() {
+        use Fullness::{Exhausted, Full};
+        let create_capacity = |free_mib| {
+            let mut capacity = Capacity::default();
+            capacity.record_free_disk_space(free_mib * MIB);
+            capacity.set_disk_full(true);
+            capacity
+        };
+        // The fourth size has records in place of deleted values.
+        let sizes_mib = [(40, 5), (50, 15), (51, 16), (40, 30), (45, 10)];
+        assert_eq!(
+            record_sizes(create_capacity(40), sizes_mib),
+            [Full, Full, Exhausted, Full, Full]
+        );
+        assert_eq!(record_sizes(create_capacity(15), [(40, 5)]), [Exhausted]);
     }
 
     #[test]

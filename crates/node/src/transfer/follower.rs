@@ -212,6 +212,9 @@ impl CatchUps {
         self.donor_queues.handle_tick(streams.map(|stream| stream.donor));
         for &id in [RangeId::CONFIGURATION].iter().chain(urgent) {
             self.check_catch_up(id, has_set_aside_files, ranges, context);
+            if self.by_range.get(&id).is_some_and(|item| item.lacks_image_space(ranges, context)) {
+                context.grant_urgent_share(id);
+            }
             self.request_stream(id, ranges, context);
         }
         let rotation = self.by_range.range(RangeId(self.next_check)..).map(|(&id, _)| id);

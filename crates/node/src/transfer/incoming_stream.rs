@@ -297,7 +297,8 @@ pub(super) fn has_image_space(
     context: &NodeContext,
 ) -> bool {
     let (range, capacity) = (ranges.find(id), context.get_capacity());
-    let share_bytes = capacity.get_reserve_share_bytes(ranges.get_replica_count());
+    let share_bytes = (capacity.get_reserve_share_bytes(ranges.get_replica_count()))
+        .max(capacity.get_urgent_share_bytes(id));
     // The replica's next snapshot file also has its present data, and is written beside the previous file.
     let stored_bytes =
         range.map_or(0, |range| range.data.durable.state.get_memory_use().stored_bytes);

@@ -2,7 +2,7 @@
 
 use epochkv_kv::{Command, Condition, Operation, WriteStatus};
 use epochkv_node::{Refusal, Request, Response};
-use epochkv_storage::OsFileSystem;
+use epochkv_storage::{MemoryFileSystem, OsFileSystem};
 use tempfile::TempDir;
 
 use super::{CREATED_AT_MS, Process};
@@ -71,6 +71,35 @@ fn node_releases_the_space_of_deleted_keys_when_it_starts_with_a_full_disk() {
     process.node.set_disk_full(true);
     process.run_with_jobs(Vec::new(), 200);
     assert!(get_size_mib(&data) < 90, "size_mib {}", get_size_mib(&data));
+}
+
+/// Each delete of an absent key stores a request record of 4 kB.
+#[test]
+fn deletes_do_not_take_the_space_that_the_log_of_a_full_disk_needs() {
+    const DISK_BYTES: u64 = 60 * MIB;
+    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let mut process = Process::initialize(&data, &marker);
+    data.set_capacity(DISK_BYTES);
+    process.node.set_disk_full(true);
+    let mut responses = Vec::new();
+    for step in 0..600 {
+        process.node.record_free_disk_space(DISK_BYTES - data.get_used_size());
+        let deletes = (0..25).map(|index| {
+            let key = format!("{step}/{index}/{}", "k".repeat(4_000)).into();
+            let operation = Operation::Delete { condition: Condition::Always };
+            Request::Write(Command { key, request_id: "delete".into(), operation })
+        });
+        // It panics if the log has no space.
+        let outputs = process.run_step(deletes);
+        for job in outputs.jobs {
+            process.node.handle_job_result(process.worker.run(job, drop));
+        }
+        responses.extend(outputs.responses.into_iter().map(|(_, response)| response));
+    }
+    let results = responses.iter().filter(|response| matches!(response, Response::Write(_)));
+    assert!(results.count() > 1_000);
+    assert!(matches!(responses.last(), Some(Response::Refused(Refusal::Full(_)))));
+    assert_eq!(process.get_counter("snapshot_failed"), 0);
 }
 
 #[test]

@@ -69,6 +69,32 @@ fn ranges_continue_without_the_only_node_whose_checkpoints_are_slow() {
     assert!(run_load(&mut cluster, 100) > 90);
 }
 
+/// Exchanges the snapshot workers of the nodes at `indexes` with those of `other`.
+fn exchange_workers(cluster: &mut Cluster, other: &mut Cluster, indexes: &[usize]) {
+    for &index in indexes {
+        let [own, spare] = [&mut *cluster, &mut *other]
+            .map(|cluster| &mut cluster.machines[index].process.as_mut().unwrap().2);
+        std::mem::swap(own, spare);
+    }
+}
+
+#[test]
+fn log_stays_within_its_bound_while_snapshots_cannot_be_written() {
+    for (indexes, expected_counts) in [(&[2][..], 91..=100), (&[0, 1, 2], 0..=0)] {
+        let (mut cluster, mut failing) = (start_cluster(), Cluster::start(3, 3, MAX_LOG_BYTES));
+        failing.machines.iter().for_each(|machine| machine.data.fail_after(Some(0)));
+        exchange_workers(&mut cluster, &mut failing, indexes);
+        run_load(&mut cluster, 500);
+        assert_ne!(cluster.get_counter(2, "snapshot_failed"), 0);
+        let applied_count = run_load(&mut cluster, 100);
+        assert!(expected_counts.contains(&applied_count), "{indexes:?}: {applied_count}");
+
+        exchange_workers(&mut cluster, &mut failing, indexes);
+        cluster.run_for(10);
+        assert!(run_load(&mut cluster, 100) > 90);
+    }
+}
+
 /// A checkpoint waits for an arriving snapshot, so the log grows although the disk keeps up.
 #[test]
 fn node_whose_checkpoint_waits_for_an_arriving_snapshot_is_not_slow() {

@@ -231,9 +231,8 @@ fn full_member_fetches_empty_deltas_that_are_within_its_shares() {
     read_after_empty_deltas(20 << 20);
 }
 
-/// A known issue: a replica's share of the free space is smaller than the header of an image.
+/// A replica's even share of the free space is smaller than the header of an image.
 #[test]
-#[should_panic(expected = "Liveness at latency_us")]
 fn full_member_fetches_empty_deltas_with_500_free_bytes_per_replica() {
     read_after_empty_deltas(500_000);
 }
