@@ -210,7 +210,9 @@ fn node_that_has_lost_its_metadata_takes_the_version_of_its_other_records() {
             returns_previous: false,
             expiry: Expiry::Relative(deadline),
         });
-        let (key, request_id) = (format!("key-{number}").into(), "put".into());
+        // A permanent ID would log the metadata again.
+        let request_id = epochkv_kv::format_request_id(process.now.wall_ms, number);
+        let key = format!("key-{number}").into();
         process.run_step([Request::Write(Command { key, request_id, operation })]);
     }
     data.remove_file("0.segment").unwrap();
