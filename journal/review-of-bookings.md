@@ -50,7 +50,7 @@ expected `stalled-key` log lines as errors; the recorder has ignored lines about
 | A stalled key's refusal says that its range has no majority, which is false. | Open. `cluster status` is right. |
 | `resolve` of an aborted transaction prints `leg/1\t6`: an escaped tab, and a counter that never existed. | Open |
 | The 0.3.0 command line reports a `put` on a hold as unknown, after its timeout. | Open. It has no effect. |
-| In Python an aborted result is truthy. | Open. Use `is_applied`. |
+| In Python an aborted result is truthy. | [Fixed](bugs/clients/python-failed-result-is-true.md). |
 
 ## The early deadline
 

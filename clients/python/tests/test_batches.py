@@ -25,7 +25,10 @@ from epochkv import (
     UnknownOutcomeError,
     WriteStatus,
 )
+from epochkv._batch import divide_requests
 from epochkv._request_id import RequestClock
+from epochkv._stream import Attempt, Stream
+from epochkv._transport import UnansweredError, _Endpoint
 from epochkv.v1 import epochkv_pb2 as proto
 
 
@@ -82,6 +85,82 @@ def test_batch_replaces_ids_from_before_a_clock_correction(client: Client, prefi
     client._clock = RequestClock(read_directories)
     results = client.execute_batch([Request.add(prefix, 1)] * 10)
     assert sorted(result.counter for result in results) == list(range(1, 11))
+
+
+def test_batch_keeps_an_id_that_a_later_attempt_may_have_executed(
+    client: Client, prefix: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    add_ids: list[bytes] = []
+    run_attempt = _Endpoint.run_attempt
+
+    def run_scripted_attempt(
+        endpoint: _Endpoint, stream: Stream, attempt: Attempt, timeout_s: float
+    ) -> None:
+        add = proto.RequestBatch.FromString(attempt.messages[0]).requests[0]
+        add_ids.append(add.add.request_id)
+        response, handle_responses = proto.Response(tag=add.tag), attempt.handle_responses
+        if len(add_ids) == 1:
+            # The node refuses the add, and the connection breaks before the answer to the put.
+            response.refused.reason = proto.REFUSAL_REASON_INVALID
+            response.refused.message = "the time in request_id is in the future"
+            handle_responses([response])
+            raise UnansweredError(endpoint.address, "the connection broke")
+        if len(add_ids) == 2:
+            # A node with a fast clock executes the add, and answers that its outcome is unknown.
+            response.unknown.SetInParent()
+            attempt.handle_responses = lambda responses: handle_responses(
+                [response if each.tag == add.tag else each for each in responses]
+            )
+        run_attempt(endpoint, stream, attempt, timeout_s)
+
+    monkeypatch.setattr(_Endpoint, "run_attempt", run_scripted_attempt)
+    added, _ = client.execute_batch([Request.add(prefix, 1), Request.put(prefix + "other", "x")])
+    assert len(add_ids) > 2
+    assert (added.counter, client.get(prefix).value, len(set(add_ids))) == (1, b"1", 1)
+
+
+def test_batch_of_the_largest_transactions_fits_in_messages() -> None:
+    request = Request.get_many(f"{index}" for index in range(128))
+    groups = divide_requests([request] * 512)
+    assert max(len(group) * (1 + 128) for group in groups) <= 65_536
+
+
+def test_batch_respects_the_limits_of_its_node() -> None:
+    limits = ["--set", "limits.max_batch_requests=7", "--set", "limits.max_message_bytes=4096"]
+    with (
+        start_cluster("--nodes", "1", *limits) as cluster,
+        Client(cluster.list_endpoints(), timeout_s=TIMEOUT_S) as client,
+    ):
+        sizes = [*[1] * 100, *[1_500] * 20, 5_000]
+        *results, oversized = client.execute_batch(Request.put("key", bytes(s)) for s in sizes)
+        assert sorted(result.version for result in results) == list(range(1, 121))
+        assert "exceeds max_message_bytes 4096" in str(oversized)
+
+
+def test_oversized_request_does_not_end_the_stream_of_other_requests(
+    cluster: Cluster, prefix: str
+) -> None:
+    with Client(
+        cluster.list_endpoints()[:1], timeout_s=TIMEOUT_S, attempt_timeout_s=TIMEOUT_S
+    ) as client:
+        client.execute_batch([Request.get(prefix)])
+        stream = client._transport._endpoints[0]._stream
+        (oversized,) = client.execute_batch([Request.put(prefix, bytes(9 << 20))])
+        assert oversized.reason is RefusalReason.INVALID
+        assert stream.is_open()
+
+
+def test_stream_that_refuses_a_message_fails_no_valid_request(
+    cluster: Cluster, prefix: str
+) -> None:
+    with Client(cluster.list_endpoints()[:1], timeout_s=TIMEOUT_S) as client:
+        client.execute_batch([Request.get(prefix)])
+        endpoint = client._transport._endpoints[0]
+        stream = endpoint._stream
+        stream.run_attempt(Attempt(0, [bytes(9 << 20)], 1, print), TIMEOUT_S)
+        # Another thread can have checked the stream just before its end.
+        stream.is_open = iter([True, *[False] * 100]).__next__
+        assert client.execute_batch([Request.add(prefix, 1)])[0].counter == 1
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])

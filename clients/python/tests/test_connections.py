@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from conftest import TIMEOUT_S, Cluster, start_cluster
 
-from epochkv import Client, RefusedError
+from epochkv import Client, RefusedError, Request
 
 
 class Proxy:
@@ -27,6 +27,7 @@ class Proxy:
         self._generation = 0
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self.received = bytearray()
+        self.connection_count = 0
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def drop_open_connections(self) -> None:
@@ -55,6 +56,7 @@ class Proxy:
                     client.close()
                     continue
                 self._sockets += [client, node]
+                self.connection_count += 1
                 for arguments in ((client, node, self.received), (node, client, bytearray())):
                     threading.Thread(target=self._forward_data, args=arguments, daemon=True).start()
 
@@ -96,6 +98,28 @@ def test_client_returns_to_its_first_endpoint_after_a_restart() -> None:
         while b"after-restart" not in proxy.received:
             assert time.monotonic() < deadline, "the client stays at another endpoint"
             client.put("key", "after-restart")
+
+
+@pytest.mark.parametrize("kind", ["call", "batch", "scan"])
+def test_client_with_a_prefix_token_returns_to_its_first_endpoint(kind: str) -> None:
+    token = "0123456789abcdef" * 2
+    with start_cluster("--nodes", "1", "--tls") as cluster:
+        cluster.inject_fault("stop", 1)
+        with Path(cluster.read_field("ca_file")).with_name("tokens").open("a") as file:
+            file.write(f"\nwrite {token} prefix=orders/\n")
+        cluster.inject_fault("start", 1)
+        options = {"token": token, "ca_file": cluster.read_field("ca_file")}
+        with Client(cluster.list_endpoints() * 2, timeout_s=TIMEOUT_S, **options) as client:
+            send_request = {
+                "call": lambda: client.put("orders/1", "x", ttl_s=600),
+                "batch": lambda: client.execute_batch([Request.get_many(["orders/1"])]),
+                "scan": lambda: list(client.scan("orders/")),
+            }[kind]
+            client._transport._preferred_index = 1
+            deadline = time.monotonic() + TIMEOUT_S
+            while client._transport._preferred_index > 0:
+                assert time.monotonic() < deadline, "the client stays at its second endpoint"
+                send_request()
 
 
 def test_tls_client_is_told_that_the_node_has_no_tls(cluster: Cluster, tmp_path: Path) -> None:

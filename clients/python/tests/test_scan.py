@@ -17,6 +17,9 @@ class SlowLinkTransport:
         is_listing = method.endswith("ListRangeStarts")
         return proto.RangeStarts(starts=[b"c"]).SerializeToString() if is_listing else None
 
+    def record_served_key(self, _get_key: object) -> None:
+        """Does nothing."""
+
     def call(self, method: str, request: bytes) -> bytes:
         """Returns the page of one range."""
         assert threading.current_thread() is threading.main_thread(), "pages are retried together"

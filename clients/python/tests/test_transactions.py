@@ -129,3 +129,11 @@ def test_hold_ends_once(client: Client, prefix: str) -> None:
     hold_id = client.create_hold(key, dict.fromkeys(legs, 3), 0.05).hold_id
     wait_for_values(client, [key, *legs], [None, b"3", b"3"])
     assert client.confirm_hold(key, hold_id).status is WriteStatus.HOLD_EXPIRED
+
+
+def test_result_is_true_only_if_it_has_applied(client: Client, prefix: str) -> None:
+    assert client.put(prefix, "3")
+    for is_expected in (True, False):
+        assert bool(client.reserve(prefix, 1)) is is_expected
+        assert bool(client.reserve_all({prefix: 1})) is is_expected
+        assert bool(client.create_hold(f"{prefix}{is_expected}", {prefix: 1}, 600)) is is_expected

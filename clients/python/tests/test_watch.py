@@ -3,9 +3,11 @@
 import asyncio
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from conftest import TIMEOUT_S, Cluster, start_cluster
+from test_connections import start_proxy
 
 from epochkv import AsyncClient, AsyncWatch, Client, RefusalReason, RefusedError, Watch, WatchEvent
 
@@ -97,6 +99,42 @@ def test_more_watches_than_one_connection_takes(cluster: Cluster, prefix: str) -
         return len(watches)
 
     assert asyncio.run(open_watches()) == 1_100
+
+
+def test_tls_watches_share_a_connection_and_end_separately() -> None:
+    async def check_async_watches(client: AsyncClient) -> None:
+        async with client:
+            *others, last = watches = [client.watch("key") for _ in range(40)]
+            for watch in watches:
+                await anext(watch)
+            await asyncio.gather(*(watch.close() for watch in others))
+            expected = WatchEvent(b"key", b"2", (await client.put("key", "2")).version)
+            while expected not in (await anext(last)).events:
+                pass
+            await last.close()
+
+    with (
+        start_cluster("--nodes", "1", "--tls") as cluster,
+        start_proxy(cluster.list_endpoints()[0]) as proxy,
+    ):
+        token = Path(cluster.read_field("token_file")).read_text().strip()
+        options = {"token": token, "ca_file": cluster.read_field("ca_file")}
+        options |= {"timeout_s": TIMEOUT_S, "attempt_timeout_s": TIMEOUT_S}
+        with Client([proxy.address], **options) as client:
+            *others, last = watches = [client.watch("key") for _ in range(40)]
+            for watch in watches:
+                next(watch)
+            for watch in others:
+                watch.close()
+            wait_for_event(last, WatchEvent(b"key", b"1", client.put("key", "1").version))
+            last.close()
+        asyncio.run(
+            asyncio.wait_for(
+                check_async_watches(AsyncClient([proxy.address], **options)), TIMEOUT_S
+            )
+        )
+        # Each client has one for calls and one for watches. A loaded machine can need more.
+        assert proxy.connection_count < 20
 
 
 def test_first_update_fails_after_the_timeout() -> None:

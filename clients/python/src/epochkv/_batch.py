@@ -14,12 +14,12 @@ from epochkv._outcomes import (
 )
 from epochkv._request_id import RequestClock, is_future_id_refusal
 from epochkv._requests import Request, set_request_id
-from epochkv._stream import INDEX_BIT_COUNT, Attempt
+from epochkv._stream import INDEX_BIT_COUNT, Attempt, MessageLimits
 from epochkv._transport import Metadata, Transport, UnansweredError, _Endpoint, parse_reason
 from epochkv.v1 import epochkv_pb2 as proto
 
-# With 128 operations each, this many requests reach the node's limit for one message.
-_MAX_REQUEST_COUNT = 512
+# A message may have 65,536 requests and operations in total, and a request 128 operations.
+_MAX_REQUEST_COUNT = 65_536 // (1 + 128)
 _MAX_MESSAGE_BYTES = 1 << 20
 _INDEX_MASK = (1 << INDEX_BIT_COUNT) - 1
 _attempt_numbers = itertools.count(1)
@@ -29,7 +29,7 @@ Outcomes = list[tuple[int, Any]]
 
 
 def divide_requests(requests: Iterable[Request[Any]]) -> Iterator[list[Request[Any]]]:
-    """Yields consecutive groups that each fit in one message."""
+    """Yields consecutive groups that each fit in one message under the default limits."""
     group: list[Request[Any]] = []
     byte_count = 0
     for request in requests:
@@ -86,16 +86,37 @@ class Batch:
             )
 
     def _assign_request_ids(self) -> None:
-        indices, self._unnamed_indices = self._unnamed_indices, []
+        # After its refusal, an attempt at another node may have repeated the old ID and executed.
+        indices = [index for index in self._unnamed_indices if index not in self._unknown_indices]
+        self._unnamed_indices = []
         if indices:
             request_ids = self._clock.create_request_ids(60, len(indices))
             for index, request_id in zip(indices, request_ids, strict=True):
                 self._request_ids[index] = request_id.encode()
 
-    def _encode_pending(self, number: int) -> bytes:
+    def _encode_messages(
+        self, indices: list[int], number: int, limits: MessageLimits
+    ) -> list[bytes]:
+        """Returns messages within `limits`, and fails each request that alone exceeds them."""
+        if len(indices) <= limits.max_batch_requests:
+            encoded = self._encode_requests(indices, number)
+            if len(encoded) <= limits.max_message_bytes:
+                return [encoded]
+            if len(indices) == 1:
+                refusal = RefusedError(
+                    RefusalReason.INVALID,
+                    f"message_size {len(encoded)} exceeds max_message_bytes "
+                    f"{limits.max_message_bytes}",
+                )
+                self._report_outcomes([(indices[0], self._fail_request(indices[0], refusal))])
+                return []
+        halves = (indices[: len(indices) // 2], indices[len(indices) // 2 :])
+        return [part for half in halves for part in self._encode_messages(half, number, limits)]
+
+    def _encode_requests(self, indices: list[int], number: int) -> bytes:
         message = proto.RequestBatch()
         add_request = message.requests.add
-        for index in self._pending:
+        for index in indices:
             request = self._requests[index]
             operation = getattr(add_request(tag=number << INDEX_BIT_COUNT | index), request.kind)
             operation.CopyFrom(request.message)
@@ -106,10 +127,13 @@ class Batch:
     def _run_attempt(self, endpoint: _Endpoint, metadata: Metadata, timeout_s: float) -> None:
         deadline, number = time.monotonic() + timeout_s, next(_attempt_numbers)
         self._pending = dict.fromkeys(self._pending)
-        encoded = self._encode_pending(number)
-        attempt = Attempt(number, encoded, len(self._pending), self._handle_responses)
+        stream = endpoint.open_stream(metadata, timeout_s)
+        messages = self._encode_messages(list(self._pending), number, stream.limits)
+        if not messages:
+            return
+        attempt = Attempt(number, messages, len(self._pending), self._handle_responses)
         try:
-            endpoint.run_attempt(attempt, metadata, deadline - time.monotonic())
+            endpoint.run_attempt(stream, attempt, deadline - time.monotonic())
         except UnansweredError:
             self._unknown_indices.update(
                 index for index, refusal in self._pending.items() if refusal is None
@@ -139,6 +163,7 @@ class Batch:
             self._report_outcomes(outcomes)
 
     def _decode_result(self, index: int, message: object) -> object:
+        self._transport.record_served_key(self._requests[index].get_key)
         try:
             outcome = self._requests[index].decode(message, self._request_ids[index])
         except EpochKvError as error:

@@ -198,7 +198,7 @@ class Client(BaseClient):
     ) -> Watch:
         """Watches `key` or `prefix`, from `cursor` or else starting with the present keys.
 
-        The watch has its own connection, which only its `close` ends.
+        Watches share connections of their own. Only the watch's `close` ends it, not the client's.
         """
         return Watch(self._transport.watch_options, key, prefix, cursor)
 
@@ -226,6 +226,7 @@ class Client(BaseClient):
             set_request_id(request.kind, request.message, request_id)
         message = request.message.SerializeToString()
         encoded = self._transport.call(_SERVICE + method, message, request_id)
+        self._transport.record_served_key(request.get_key)
         return request.decode(response_type.FromString(encoded), request_id or b"")
 
     def _write(self, request: Request[_Result]) -> _Result:

@@ -98,6 +98,10 @@ class TransactionResult:
         """Whether the transaction took effect."""
         return self.status is TransactionStatus.APPLIED
 
+    def __bool__(self) -> bool:
+        """Returns `is_applied`."""
+        return self.is_applied
+
     @property
     def failures(self) -> dict[int, WriteStatus]:
         """The status of each operation that is reported to have failed, by its index."""
@@ -121,6 +125,10 @@ class HoldResult:
     def is_applied(self) -> bool:
         """Whether the change took effect."""
         return self.status is WriteStatus.APPLIED
+
+    def __bool__(self) -> bool:
+        """Returns `is_applied`."""
+        return self.is_applied
 
 
 @dataclass(frozen=True)
@@ -153,6 +161,10 @@ class WriteResult:
     def is_applied(self) -> bool:
         """Whether the write changed the key."""
         return self.status is WriteStatus.APPLIED
+
+    def __bool__(self) -> bool:
+        """Returns `is_applied`."""
+        return self.is_applied
 
 
 @dataclass(frozen=True)

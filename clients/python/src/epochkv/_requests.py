@@ -59,6 +59,18 @@ class Request(Generic[_Result_co]):
             # The node would make a new ID for every attempt.
             raise ValueError("request_id is empty")
 
+    def get_key(self) -> bytes:
+        """Private. Returns the key, or the first one of a transaction."""
+        message = self.message
+        if self.kind == "transaction":
+            if not message.operations:
+                return b""
+            message = message.operations[0]
+            message = getattr(message, message.WhichOneof("kind"))
+        if isinstance(message, proto.PutExpiringRequest):
+            message = message.put
+        return bytes(message.key)
+
     @classmethod
     def get(cls, key: bytes | str) -> "Request[ReadResult]":
         """Reads `key`."""

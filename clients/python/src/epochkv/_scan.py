@@ -66,7 +66,9 @@ def iterate_pages(transport: Transport, request: proto.ScanRequest) -> Iterator[
 
 
 def _read_page(transport: Transport, request: proto.ScanRequest) -> proto.ScanResponse:
-    return proto.ScanResponse.FromString(transport.call(_SCAN_METHOD, request.SerializeToString()))
+    encoded = transport.call(_SCAN_METHOD, request.SerializeToString())
+    transport.record_served_key(lambda: max(request.prefix, request.start))
+    return proto.ScanResponse.FromString(encoded)
 
 
 def _divide_request(transport: Transport, request: proto.ScanRequest) -> list[proto.ScanRequest]:

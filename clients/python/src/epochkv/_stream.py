@@ -3,6 +3,7 @@
 import queue
 import threading
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 import grpc
 
@@ -14,31 +15,39 @@ _METHOD = "/epochkv.v1.KeyValue/Execute"
 INDEX_BIT_COUNT = 16
 
 
+class MessageLimits(NamedTuple):
+    """A node's settings. It ends a stream at a message that exceeds one."""
+
+    max_batch_requests: int
+    max_message_bytes: int
+
+
 class Attempt:
     """One attempt at the unanswered requests of a batch."""
 
     def __init__(
         self,
         number: int,
-        message: bytes,
+        messages: list[bytes],
         request_count: int,
         handle_responses: Callable[[list[proto.Response]], None],
     ) -> None:
         self.number = number
-        self.message = message
+        self.messages = messages
         self.unanswered_count = request_count
         self.handle_responses = handle_responses
         self.has_ended = threading.Event()
         # Why the stream has ended, if that was before the last response.
         self.error: Exception | None = None
-        # Whether no earlier attempt was unanswered then, so that `error` can be about this one.
-        self.is_first = False
 
 
 class Stream:
     """Sends attempts, and gives each its responses on a background thread."""
 
-    def __init__(self, channel: grpc.Channel, metadata: tuple[tuple[str, str], ...]) -> None:
+    def __init__(
+        self, channel: grpc.Channel, metadata: tuple[tuple[str, str], ...], limits: MessageLimits
+    ) -> None:
+        self.limits = limits
         # It is held while an attempt gets responses, so that none arrives after `run_attempt`.
         self._lock = threading.Lock()
         self._attempts: dict[int, Attempt] = {}
@@ -62,7 +71,7 @@ class Stream:
         """Returns once `attempt` has all its responses, the stream ends, or `timeout_s` passes."""
         with self._lock:
             if self._error is not None:
-                attempt.error, attempt.is_first = self._error, True
+                attempt.error = self._error
                 return
             self._attempts[attempt.number] = attempt
             self._unsent_numbers.put(attempt.number)
@@ -73,7 +82,7 @@ class Stream:
     def _iterate_messages(self) -> Iterator[bytes]:
         for number in iter(self._unsent_numbers.get, None):
             if (attempt := self._attempts.get(number)) is not None:
-                yield attempt.message
+                yield from attempt.messages
 
     def _read_responses(self) -> None:
         error: Exception = EOFError("the node has ended the stream")
@@ -85,8 +94,8 @@ class Stream:
             self._call.cancel()
         with self._lock:
             self._error = error
-            for index, attempt in enumerate(self._attempts.values()):
-                attempt.error, attempt.is_first = error, index == 0
+            for attempt in self._attempts.values():
+                attempt.error = error
                 attempt.has_ended.set()
         self._unsent_numbers.put(None)
 

@@ -18,9 +18,10 @@ import grpc.experimental.gevent
 
 from epochkv._cluster_identity import DIRECTORY_METHOD, DIRECTORY_REQUEST, ClusterIdentity
 from epochkv._outcomes import RefusalReason, RefusedError, create_failure
-from epochkv._stream import Attempt, Stream
+from epochkv._stream import Attempt, MessageLimits, Stream
 from epochkv._tasks import start_task
 from epochkv._watch import WatchOptions
+from epochkv._watch_channels import WatchChannels
 from epochkv.v1 import epochkv_pb2 as proto
 
 _HEALTH_METHOD = "/grpc.health.v1.Health/Check"
@@ -31,7 +32,7 @@ _MIN_BACKOFF_S = 0.02
 _MAX_BACKOFF_S = 0.5
 # A read needs a majority, so its result shows that the node also reaches its peers.
 _PROBE_METHOD = "/epochkv.v1.KeyValue/Get"
-_PROBE_REQUEST = proto.GetRequest(key=b"epochkv-probe").SerializeToString()
+_INITIAL_PROBE_KEY = b"epochkv-probe"
 _PROBE_INTERVAL_S = 0.5
 # A search for a responsive endpoint asks this many times more of them in each round.
 _SEARCH_GROWTH_FACTOR = 4
@@ -164,34 +165,51 @@ class _Endpoint:
                 raise
             raise refusal from None
 
-    def run_attempt(self, attempt: Attempt, metadata: Metadata, timeout_s: float) -> None:
-        """Sends `attempt` on the stream, and waits for all its responses.
+    def read_directory(self, metadata: Metadata, timeout_s: float) -> bytes:
+        """Makes one attempt at `DIRECTORY_METHOD`, and raises `RefusedError` if it fails."""
+        try:
+            return self.call(DIRECTORY_METHOD, DIRECTORY_REQUEST, metadata, timeout_s)
+        except grpc.RpcError as error:
+            raise _convert_read_error(self.address, error) from None
+
+    def open_stream(self, metadata: Metadata, timeout_s: float) -> Stream:
+        """Returns the open stream, or a new one with the node's current limits."""
+        deadline = time.monotonic() + timeout_s
+        self._connect(timeout_s)
+        if (stream := self._stream) is not None and stream.is_open() and not self._is_closed:
+            return stream
+        encoded = self.read_directory(metadata, deadline - time.monotonic())
+        answer = proto.GetDirectoryResponse.FromString(encoded)
+        limits = MessageLimits(answer.max_batch_requests, answer.max_message_bytes)
+        return self._get_or_create_stream(metadata, limits)
+
+    def run_attempt(self, stream: Stream, attempt: Attempt, timeout_s: float) -> None:
+        """Sends `attempt` on `stream`, and waits for all its responses.
 
         Raises:
             UnansweredError: The requests without a response may have had an effect.
             RefusedError: They had none.
         """
-        deadline = time.monotonic() + timeout_s
-        self._connect(timeout_s)
-        self._get_or_create_stream(metadata).run_attempt(attempt, deadline - time.monotonic())
+        stream.run_attempt(attempt, timeout_s)
         if attempt.unanswered_count == 0:
             return
         self._is_connected = False
         refusal = _find_refusal(attempt.error) if isinstance(attempt.error, grpc.RpcError) else None
         if refusal is None:
             raise UnansweredError(self.address, attempt.error or f"no response in {timeout_s:.3} s")
-        # The node has answered every message before the one that it refused.
-        if refusal.reason is RefusalReason.INVALID and not attempt.is_first:
+        # Every message was within the stream's limits, so those were outdated, and no request is
+        # at fault. The node has answered every message before the one that it refused.
+        if refusal.reason is RefusalReason.INVALID:
             raise RefusedError(RefusalReason.UNAVAILABLE, refusal.message)
         raise refusal
 
-    def _get_or_create_stream(self, metadata: Metadata) -> Stream:
+    def _get_or_create_stream(self, metadata: Metadata, limits: MessageLimits) -> Stream:
         with self._lock:
             channel, stream = self._get_or_create_channel(), self._stream
             if self._is_closed:
                 raise RefusedError(RefusalReason.INVALID, "the client is closed")
             if stream is None or not stream.is_open():
-                stream = self._stream = Stream(channel, metadata)
+                stream = self._stream = Stream(channel, metadata, limits)
             return stream
 
     def start_health_check(self, timeout_s: float) -> Future[bytes | None]:
@@ -290,13 +308,13 @@ class Transport:
         self._preferred_index = 0
         self._probe_lock = threading.Lock()
         self._next_probe_at = 0.0
+        self._probe_key = _INITIAL_PROBE_KEY
         self._operation = threading.local()
         self._process_id: int | None = None
         self._identity = ClusterIdentity(cluster_id, endpoints, self._read_directory)
         self.watch_options = WatchOptions(
             tuple(endpoints),
-            root_certificates,
-            _CHANNEL_OPTIONS,
+            WatchChannels(root_certificates, _CHANNEL_OPTIONS),
             self._get_watch_metadata,
             _convert_read_error,
             timeout_s,
@@ -304,11 +322,7 @@ class Transport:
         )
 
     def _read_directory(self, index: int, timeout_s: float) -> bytes:
-        endpoint = self._endpoints[index]
-        try:
-            return endpoint.call(DIRECTORY_METHOD, DIRECTORY_REQUEST, self._metadata, timeout_s)
-        except grpc.RpcError as error:
-            raise _convert_read_error(endpoint.address, error) from None
+        return self._endpoints[index].read_directory(self._metadata, timeout_s)
 
     def _get_watch_metadata(self) -> tuple[tuple[str, str], ...]:
         self.claim_connections()
@@ -380,14 +394,23 @@ class Transport:
         except (RefusedError, grpc.RpcError, ValueError):
             return None
 
+    def record_served_key(self, get_key: Callable[[], bytes]) -> None:
+        """Makes the probes read the key of a request that had a result.
+
+        The token covers that key and its range serves, so a failed probe is the endpoint's fault.
+        """
+        if self._preferred_index > 0:
+            self._probe_key = get_key() or self._probe_key
+
     def _start_probe(self) -> None:
         if time.monotonic() >= self._next_probe_at and self._probe_lock.acquire(blocking=False):
             start_task("epochkv-probe", self._probe_endpoints, is_daemon=True)
 
     def _probe_endpoints(self) -> None:
         try:
+            request = proto.GetRequest(key=self._probe_key).SerializeToString()
             for index in range(self._preferred_index):
-                if self._try_endpoint(index, _PROBE_METHOD, _PROBE_REQUEST) is not None:
+                if self._try_endpoint(index, _PROBE_METHOD, request) is not None:
                     self._preferred_index = index
                     return
         finally:

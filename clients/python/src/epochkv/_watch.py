@@ -1,11 +1,10 @@
 """Watches that resume by themselves, through any endpoint."""
 
 import asyncio
-import itertools
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from types import TracebackType
 
@@ -13,6 +12,7 @@ import grpc
 
 from epochkv._conditions import encode_bytes
 from epochkv._outcomes import RefusalReason, RefusedError
+from epochkv._watch_channels import SharedChannel, WatchChannels
 from epochkv.v1 import epochkv_pb2 as proto
 
 _METHOD = "/epochkv.v1.KeyValue/Watch"
@@ -22,16 +22,14 @@ _FINAL_REASONS = {
     RefusalReason.UNAUTHENTICATED,
     RefusalReason.PERMISSION_DENIED,
 }
-# A node serves 1,024 calls on one connection.
-_CALLS_PER_CONNECTION = 500
+# After any other failure, a new connection may work, or reach another node behind a load balancer.
+_REASONS_THAT_KEEP_CHANNEL = {*_FINAL_REASONS, RefusalReason.OVERLOADED}
 # The shortest time between two rounds over the endpoints.
 _ROUND_DELAY_S = 0.2
 # The time for a first response doubles with each round, up to this.
 _MAX_ATTEMPT_TIMEOUT_S = 15.0
 
 _Metadata = tuple[tuple[str, str], ...]
-_ChannelOptions = list[tuple[str, int]]
-_call_numbers = itertools.count()
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,19 +59,12 @@ class WatchOptions:
     """What a watch takes from its client."""
 
     addresses: Sequence[str]
-    root_certificates: bytes | None
-    channel_options: _ChannelOptions
+    channels: WatchChannels
     get_metadata: Callable[[], _Metadata]
     """It may block, and raise `RefusedError`."""
     convert_error: Callable[[str, grpc.RpcError], RefusedError]
     timeout_s: float
     attempt_timeout_s: float
-
-    def create_channel_options(self) -> _ChannelOptions:
-        """Returns options with which consecutive calls to one address share a connection."""
-        group = next(_call_numbers) // _CALLS_PER_CONNECTION
-        overrides = {"grpc.use_local_subchannel_pool": 0, "epochkv.watch_group": group}
-        return list((dict(self.channel_options) | overrides).items())
 
 
 class _Resumption:
@@ -123,19 +114,21 @@ class _Resumption:
         ]
         return WatchUpdate(events, response.cursor, self._is_caught_up)
 
-    def record_failure(self, error: RefusedError | grpc.RpcError | None) -> float:
-        """Selects the next `address`, and returns the delay before its call.
-
-        `None` is a call that has timed out or ended. Raises `RefusedError` if the watch ends.
-        """
+    def convert_failure(self, error: RefusedError | grpc.RpcError | None) -> RefusedError:
+        """Returns the refusal for `error`. `None` is a call that has timed out or ended."""
         if error is None:
-            refusal = RefusedError(RefusalReason.UNAVAILABLE, f"{self.address} gave no response")
             # The next endpoints are probably in the same region, which may be silent as a whole.
             random.shuffle(self._untried)
-        elif isinstance(error, RefusedError):
-            refusal = error
-        else:
-            refusal = self.options.convert_error(self.address, error)
+            return RefusedError(RefusalReason.UNAVAILABLE, f"{self.address} gave no response")
+        if isinstance(error, RefusedError):
+            return error
+        return self.options.convert_error(self.address, error)
+
+    def record_failure(self, refusal: RefusedError) -> float:
+        """Selects the next `address`, and returns the delay before its call.
+
+        Raises `RefusedError` if the watch ends.
+        """
         if refusal.reason is RefusalReason.UNINITIALIZED:
             self._foreign_refusal = refusal
         has_timed_out = self._deadline is not None and time.monotonic() >= self._deadline
@@ -171,8 +164,7 @@ class Watch:
     ) -> None:
         """Use `Client.watch`."""
         self._resumption = _Resumption(options, key, prefix, cursor)
-        self._channel: grpc.Channel | None = None
-        self._responses: Iterator[bytes] | None = None
+        self._call: tuple[SharedChannel[grpc.Channel], grpc._CallIterator[bytes]] | None = None
         self._is_closed = threading.Event()
 
     def __iter__(self) -> "Watch":
@@ -182,31 +174,28 @@ class Watch:
         while not self._is_closed.is_set():
             failure: RefusedError | grpc.RpcError | None = None
             try:
-                responses = self._responses
-                encoded = self._start_call() if responses is None else next(responses, None)
+                call = self._call
+                encoded = self._start_call() if call is None else next(call[1], None)
                 if encoded is not None:
                     return self._resumption.record_response(encoded)
             except RefusedError as error:
                 failure = error
             except grpc.RpcError as error:
                 failure = None if error.code() is grpc.StatusCode.CANCELLED else error
-            self._end_call()
             if not self._is_closed.is_set():
-                self._is_closed.wait(self._resumption.record_failure(failure))
+                refusal = self._resumption.convert_failure(failure)
+                self._end_call(retires_channel=refusal.reason not in _REASONS_THAT_KEEP_CHANNEL)
+                self._is_closed.wait(self._resumption.record_failure(refusal))
         self._end_call()
         raise StopIteration
 
     def _start_call(self) -> bytes | None:
         options, address = self._resumption.options, self._resumption.address
         timeout_s, metadata = self._resumption.start_attempt(), options.get_metadata()
-        if options.root_certificates is None:
-            channel = grpc.insecure_channel(address, options.create_channel_options())
-        else:
-            credentials = grpc.ssl_channel_credentials(options.root_certificates)
-            channel = grpc.secure_channel(address, credentials, options.create_channel_options())
-        stub: grpc.UnaryStreamMultiCallable[bytes, bytes] = channel.unary_stream(_METHOD)
+        shared = options.channels.acquire_channel(address, self)
+        stub: grpc.UnaryStreamMultiCallable[bytes, bytes] = shared.channel.unary_stream(_METHOD)
         call = stub(self._resumption.request.SerializeToString(), metadata=metadata)
-        self._channel, self._responses = channel, call
+        self._call = (shared, call)
         # After the first response, the channel's pings detect a silent node.
         timer = threading.Timer(0 if self._is_closed.is_set() else timeout_s, call.cancel)
         timer.daemon = True
@@ -216,10 +205,14 @@ class Watch:
         finally:
             timer.cancel()
 
-    def _end_call(self) -> None:
-        channel, self._channel, self._responses = self._channel, None, None
-        if channel is not None:
-            channel.close()
+    def _end_call(self, *, retires_channel: bool = False) -> None:
+        current, self._call = self._call, None
+        if current is not None:
+            shared, call = current
+            call.cancel()
+            shared.is_retired |= retires_channel
+            if self._resumption.options.channels.release_channel(shared, self):
+                shared.channel.close()
 
     def close(self) -> None:
         """Ends the watch."""
@@ -250,7 +243,7 @@ class AsyncWatch:
     ) -> None:
         """Use a client's method."""
         self._resumption = _Resumption(options, key, prefix, cursor)
-        self._channel: grpc.aio.Channel | None = None
+        self._channel: SharedChannel[grpc.aio.Channel] | None = None
         self._call: grpc.aio.UnaryStreamCall[bytes, bytes] | None = None
         # Cancelling a read would cancel its call, so it runs in a task that outlasts the caller.
         self._next_update: asyncio.Task[WatchUpdate] | None = None
@@ -280,27 +273,27 @@ class AsyncWatch:
                 failure = error
             except asyncio.TimeoutError:
                 pass
-            await self._end_call()
-            await asyncio.sleep(self._resumption.record_failure(failure))
+            refusal = self._resumption.convert_failure(failure)
+            await self._end_call(retires_channel=refusal.reason not in _REASONS_THAT_KEEP_CHANNEL)
+            await asyncio.sleep(self._resumption.record_failure(refusal))
 
     async def _start_call(self) -> object:
         options, address = self._resumption.options, self._resumption.address
         timeout_s = self._resumption.start_attempt()
         metadata = await asyncio.to_thread(options.get_metadata)
-        channel_options = options.create_channel_options()
-        if options.root_certificates is None:
-            self._channel = grpc.aio.insecure_channel(address, channel_options)
-        else:
-            credentials = grpc.ssl_channel_credentials(options.root_certificates)
-            self._channel = grpc.aio.secure_channel(address, credentials, channel_options)
-        stub: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = self._channel.unary_stream(_METHOD)
+        shared = self._channel = options.channels.acquire_async_channel(address, self)
+        stub: grpc.aio.UnaryStreamMultiCallable[bytes, bytes] = shared.channel.unary_stream(_METHOD)
         self._call = stub(self._resumption.request.SerializeToString(), metadata=metadata)
         return await asyncio.wait_for(self._call.read(), timeout_s)
 
-    async def _end_call(self) -> None:
-        channel, self._channel, self._call = self._channel, None, None
-        if channel is not None:
-            await channel.close(None)
+    async def _end_call(self, *, retires_channel: bool = False) -> None:
+        shared, call, self._channel, self._call = self._channel, self._call, None, None
+        if call is not None:
+            call.cancel()
+        if shared is not None:
+            shared.is_retired |= retires_channel
+            if self._resumption.options.channels.release_channel(shared, self):
+                await shared.channel.close(None)
 
     async def close(self) -> None:
         """Ends the watch."""
