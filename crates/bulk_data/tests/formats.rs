@@ -118,6 +118,18 @@ fn json_values_that_are_not_strings_keep_their_text() {
 }
 
 #[test]
+fn byte_order_mark_after_the_header_is_part_of_a_key_only_if_quoted_or_encoded() {
+    let error = read_records(Format::Csv, "key,value\n\u{feff}a,1\n".as_bytes()).unwrap_err();
+    assert!(
+        error.to_string().starts_with("line 2: the row starts with a byte order mark"),
+        "{error}"
+    );
+    let expected = create_pairs(&[("\u{feff}a", "1")]);
+    assert_eq!(read_pairs(Format::Csv, "key,value\n\"\u{feff}a\",1\n".as_bytes()), expected);
+    assert_eq!(read_pairs(Format::Csv, &write_pairs(Format::Csv, &expected)), expected);
+}
+
+#[test]
 fn errors_name_the_line_and_the_cause() {
     let long_key = format!("key,value\n{},1\n", "k".repeat(4097));
     let cases: [(Format, &[u8], &str); 13] = [

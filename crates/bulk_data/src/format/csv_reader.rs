@@ -13,6 +13,8 @@ use super::{FieldEncoding, FormatError, Record, decode_utf8};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 
+pub(super) const BYTE_ORDER_MARK: &str = "\u{feff}";
+
 /// The size of the start of the file in which the header row must be.
 const MAX_PREAMBLE_SIZE: u64 = 1 << 16;
 
@@ -42,6 +44,7 @@ pub(super) struct CsvReader<R> {
     header: Header,
     row: ByteRecord,
     ambiguities: Sender<String>,
+    has_reported_shifted_row: bool,
 }
 
 impl<R: BufRead> CsvReader<R> {
@@ -51,7 +54,13 @@ impl<R: BufRead> CsvReader<R> {
         let header = find_header(&preamble)?;
         let input = LineCounter::new(Cursor::new(preamble).chain(input).chain(END_MARKER));
         let parser = create_parser(header.delimiter, input);
-        let mut reader = Self { parser, header, row: ByteRecord::new(), ambiguities };
+        let mut reader = Self {
+            parser,
+            header,
+            row: ByteRecord::new(),
+            ambiguities,
+            has_reported_shifted_row: false,
+        };
         let mut line_number = 1;
         let mut first_record_line = None;
         let mut ambiguous_lines = Vec::new();
@@ -116,6 +125,16 @@ impl<R: BufRead> CsvReader<R> {
         (row.len() < header.column_count || lacks_encoding) && self.lacks_line_end()
     }
 
+    /// Returns whether an unquoted delimiter may have moved the rest of the key or the value into an ignored column. The row
+    /// then has more fields than the header row, and a final delimiter gives the same.
+    fn may_be_shifted(&self) -> bool {
+        let Self { header, row, .. } = self;
+        let mut later_indexes = header.key_index.max(header.value_index) + 1..header.column_count;
+        row.len() > header.names.len()
+            && later_indexes
+                .any(|index| Some(index) != header.encoding_index && !is_blank(&row[index]))
+    }
+
     /// Returns whether the row could be the header of a concatenated file. A record of an export never can: it names
     /// its encoding, or has the header's order.
     fn is_row_header(&self) -> bool {
@@ -143,6 +162,11 @@ impl<R: BufRead> CsvReader<R> {
         };
         if self.is_row_header() {
             return Err("the row repeats the header; remove it, or use JSON Lines".to_owned());
+        }
+        if text.starts_with(BYTE_ORDER_MARK.as_bytes()) {
+            return Err("the row starts with a byte order mark, as in a concatenated file; remove the mark, or \
+                        quote the field if the mark belongs to it"
+                .to_owned());
         }
         let has_extra_field = row.iter().skip(header.column_count).any(|field| !is_blank(field));
         if has_extra_field || row.len() <= header.key_index.max(header.value_index) {
@@ -195,6 +219,16 @@ impl<R: BufRead> Iterator for CsvReader<R> {
                 if self.lacks_line_end() {
                     _ = self.ambiguities.send(format!(
                         "line {line_number}: the last row has no line end, so the file may be truncated"
+                    ));
+                }
+                if !self.has_reported_shifted_row && self.may_be_shifted() {
+                    self.has_reported_shifted_row = true;
+                    _ = self.ambiguities.send(format!(
+                        "line {line_number}: field_count {} exceeds the header's {}, so a field of this row or of \
+                         later ones may have an unquoted {:?}",
+                        self.row.len(),
+                        self.header.names.len(),
+                        char::from(self.header.delimiter)
                     ));
                 }
                 return Some(Record::from_fields(self.decode_row(), line_number));

@@ -6,7 +6,7 @@ use std::io::{self, Write};
 
 use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
 
-use super::csv_reader::is_column_name;
+use super::csv_reader::{BYTE_ORDER_MARK, is_column_name};
 use super::lifetime::FIELD_NAME;
 
 const FORMULA_PREFIXES: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
@@ -36,6 +36,7 @@ pub(super) fn write_records<'a>(
         if is_safe_text(key)
             && (is_counter || is_safe_text(value))
             && key.trim_ascii() == key
+            && !key.starts_with(BYTE_ORDER_MARK.as_bytes())
             && !is_swapped_header
         {
             writer.write_record(&[key, value, b"", lifetime.as_bytes()][..column_count])?;

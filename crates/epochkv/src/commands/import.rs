@@ -37,7 +37,8 @@ pub struct ImportArguments {
     /// Refuse the file unless it has this many records; a file that is cut at a line end looks complete otherwise
     #[arg(long, value_name = "COUNT")]
     expect_records: Option<u64>,
-    /// Take a last CSV row without a line end as complete, and rows with an empty value above the header as titles
+    /// Take a last CSV row without a line end as complete, rows with an empty value above the header as titles, and
+    /// a blank field after the last column as a final delimiter
     #[arg(long)]
     accept_ambiguous_rows: bool,
     /// Write at most this many records per second, to leave capacity for other clients

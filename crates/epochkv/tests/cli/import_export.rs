@@ -762,3 +762,13 @@ async fn import_splits_counters_by_their_size_with_request_records() {
     let ranges = runner.run_json("range list --prefix cap/", 0);
     assert!(ranges.as_array().unwrap().len() >= 2, "expected at least 2 ranges: {ranges}");
 }
+
+#[tokio::test]
+async fn unquoted_delimiter_before_an_empty_last_column_is_ambiguous() {
+    let runner = Runner::start(1).await;
+    runner.write_file("a.csv", "key,value,note\na,1,,\nb,1,500,\n");
+    runner.run_line("import a.csv", 2).assert_error_contains("line 3: field_count 4 exceeds");
+    runner.run_line("get a", 1);
+    runner.run_line("import a.csv --accept-ambiguous-rows", 0);
+    assert_eq!(runner.run_json("get b", 0)["value"], "1");
+}
