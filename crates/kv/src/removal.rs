@@ -6,7 +6,7 @@
 use epochkv_types::{KeyInterval, KeySet};
 use serde::{Deserialize, Serialize};
 
-use crate::ExpiredIdSet;
+use crate::{Attempt, ExpiredIdSet};
 
 /// Above this count, a range joins the [`RemovedIds`] of neighboring intervals.
 const MAX_REMOVED_INTERVAL_COUNT: usize = 64;
@@ -109,6 +109,9 @@ pub struct SelectionStats {
     pub stamp_floor_s: u32,
     /// Whether a step of any removal waits for a closing.
     pub has_pending_steps: bool,
+    /// The lowest and the highest attempt in the queues whose IDs may be selected. They get their records at the drain.
+    #[serde(default)]
+    pub queued_attempts: Option<(Attempt, Attempt)>,
 }
 
 /// The IDs of an interval whose records may have been removed.

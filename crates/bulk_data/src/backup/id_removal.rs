@@ -9,7 +9,7 @@ use bytes::Bytes;
 use epochkv_api::{ClusterVersion, EpochNumber, KeyInterval, NodeState, format_count};
 use epochkv_client::{AdminClient, Client, Operation, Refusal, RefusalReason, Survey};
 use epochkv_kv::{
-    IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
+    Attempt, IdExemptions, IdSelection, RemovalStep, RemovedIdSet, SelectionQuery, SelectionStats,
 };
 
 use super::range_copies::read_interval_copies;
@@ -113,7 +113,14 @@ impl IdRemovalPlan {
             },
             parts: Vec::new(),
         };
-        plan.parts = plan.measure_parts(admin, |_| vec![keys.clone()], progress).await?;
+        let list_intervals = |_| vec![keys.clone()];
+        let mut parts = plan.measure_parts(admin, list_intervals, None, progress).await?;
+        // An acknowledged transaction has no records until its queues drain. Later ones do not prolong the wait.
+        let queued = parts.iter().filter_map(|part| part.stats.queued_attempts);
+        if let awaited @ Some(_) = queued.map(|(_, highest)| highest).max() {
+            parts = plan.measure_parts(admin, list_intervals, awaited, progress).await?;
+        }
+        plan.parts = select_unfinished_parts(parts);
         if let Some(stamp_s) = exemptions.permanent_from_s
             && plan.get_id_count() > 0
             && !trusts_past_clocks
@@ -184,7 +191,8 @@ impl IdRemovalPlan {
                 let selected = parts.iter().filter(|part| part.query_index == query_index);
                 selected.map(|part| part.keys.clone()).collect()
             };
-            let remaining = self.measure_parts(admin, list_intervals, progress).await?;
+            let remaining = self.measure_parts(admin, list_intervals, None, progress).await?;
+            let remaining = select_unfinished_parts(remaining);
             if remaining != parts {
                 (parts, changed_at) = (remaining, Instant::now());
             }
@@ -206,16 +214,21 @@ impl IdRemovalPlan {
         adoption.into_iter().chain(removal).filter(|_| !part.stats.has_pending_steps)
     }
 
-    /// Returns the unfinished parts of the intervals that `list_intervals` gives for each query's index.
+    /// Returns the parts of the intervals that `list_intervals` gives for each query's index, each once it has drained the
+    /// attempts up to `awaited_attempt`.
     async fn measure_parts(
         &self,
         admin: &AdminClient,
         list_intervals: impl Fn(usize) -> Vec<KeyInterval>,
+        awaited_attempt: Option<Attempt>,
         progress: &dyn ProgressReporter,
     ) -> Result<Vec<Part>> {
         let mut parts = Vec::new();
         for index in 0..self.queries.len() {
-            parts.extend(self.measure_query(admin, index, list_intervals(index), progress).await?);
+            let intervals = list_intervals(index);
+            parts.extend(
+                self.measure_query(admin, index, intervals, awaited_attempt, progress).await?,
+            );
         }
         Ok(parts)
     }
@@ -225,14 +238,22 @@ impl IdRemovalPlan {
         admin: &AdminClient,
         query_index: usize,
         intervals: Vec<KeyInterval>,
+        awaited_attempt: Option<Attempt>,
         progress: &dyn ProgressReporter,
     ) -> Result<Vec<Part>> {
         let query = Some(&self.queries[query_index]);
-        let parts = read_interval_copies(admin, intervals, query, progress, async |copy, keys| {
+        read_interval_copies(admin, intervals, query, progress, async |copy, keys| {
             let message = "a node runs a release that cannot count request IDs; upgrade every node";
             let stats = copy
                 .selection_stats
                 .ok_or_else(|| create_refusal(RefusalReason::Invalid, message))?;
+            if stats.queued_attempts.is_some_and(|(lowest, _)| Some(lowest) <= awaited_attempt) {
+                let message = format!(
+                    "range {} has unsettled transactions with selected IDs",
+                    copy.epoch.range
+                );
+                return Err(create_refusal(RefusalReason::Unavailable, &message));
+            }
             let has_removed_ids = copy.removed_ids.contains_set(&self.removed_ids);
             Ok(Part {
                 query_index,
@@ -241,10 +262,16 @@ impl IdRemovalPlan {
                 has_removed_ids,
                 epoch_number: copy.epoch.number,
             })
-        });
-        let is_unfinished = |part: &Part| part.stats.record_count > 0 || !part.has_removed_ids;
-        Ok(parts.await?.into_iter().filter(is_unfinished).collect())
+        })
+        .await
     }
+}
+
+fn select_unfinished_parts(mut parts: Vec<Part>) -> Vec<Part> {
+    parts.retain(|part| part.stats.record_count > 0 || !part.has_removed_ids);
+    // Other clients' transactions are no progress of the removal.
+    parts.iter_mut().for_each(|part| part.stats.queued_attempts = None);
+    parts
 }
 
 /// Returns the lowest stamp that a node can have given since `time_s`, if its clocks were behind until they jumped.

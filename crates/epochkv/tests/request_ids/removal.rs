@@ -328,3 +328,15 @@ async fn second_start_with_slow_clocks_does_not_age_an_id() {
     cluster.restart_with_offset(3_600).await;
     assert_young_id_stays(&cluster, result).await;
 }
+
+#[tokio::test]
+async fn ids_of_transactions_that_have_just_been_acknowledged_are_selected() {
+    let cluster = TestCluster::start(3, &[]).await;
+    let client = connect_client(&cluster.local, None).await;
+    for index in 0..5 {
+        let transaction = client.transact().put("a", "1").put("z", "1");
+        transaction.with_request_id(format!("booking-{index}")).await.unwrap();
+    }
+    let removed = cluster.run_successfully("request-id remove --all --any-age");
+    assert_eq!(removed["selected_id_count"], 10);
+}

@@ -12,12 +12,13 @@ use super::Store;
 use super::fingerprint_table::{FingerprintBatch, copy_block_command_key};
 use crate::codec::{Reader, Scratch};
 use crate::packed_map::Entry;
+use crate::queue::QueuedId;
 use crate::records::{RequestRecord, get_stamp_s};
 use crate::removal::RemovedIds;
 use crate::request_id::{DEFAULT_LIFETIME_S, EncodedId, NO_EXPIRY};
 use crate::{
-    Command, ExpiredIdSet, IdExemptions, IdSelection, Operation, RemovalStep, RemovedIdSet,
-    SelectionStats, WriteStatus, is_permanent_id,
+    Attempt, Command, ExpiredIdSet, IdExemptions, IdSelection, Operation, RemovalStep,
+    RemovedIdSet, SelectionStats, WriteStatus, is_permanent_id,
 };
 
 /// The count of request records that one closing examines for removal.
@@ -392,6 +393,7 @@ impl Store {
         let mut stats = SelectionStats {
             stamp_floor_s: self.requests.removal.stamp_floor_s,
             has_pending_steps: self.is_removing_requests(),
+            queued_attempts: self.find_queued_attempts(selection),
             ..SelectionStats::default()
         };
         let horizon_lead_s = self.get_horizon_lead_s(self.requests.get_floor_s(), exemptions);
@@ -406,6 +408,20 @@ impl Store {
             }
         });
         stats
+    }
+
+    /// See [`SelectionStats::queued_attempts`].
+    fn find_queued_attempts(&self, selection: &IdSelection) -> Option<(Attempt, Attempt)> {
+        let may_be_selected = |QueuedId { id, time, .. }: &QueuedId| {
+            let id = EncodedId::read(&mut Reader(id)).expect("a queued request ID is valid");
+            let min_stamp_s = time.horizon_s.min(time.origin_s.unwrap_or(u32::MAX));
+            is_removable(id, || WriteStatus::Applied) && min_stamp_s < selection.stamped_before_s
+        };
+        let keys = self.iter_queued_keys().filter(|key| selection.keys.contains(key));
+        let entries = keys.flat_map(|key| self.queues.get_values(&key));
+        let selected = entries.filter(|(_, entry)| entry.ids.iter().any(may_be_selected));
+        (selected.map(|(number, _)| (number.attempt, number.attempt)))
+            .reduce(|bounds, next| (bounds.0.min(next.0), bounds.1.max(next.1)))
     }
 
     /// Returns whether [`Self::advance_request_removal`] has work left.
