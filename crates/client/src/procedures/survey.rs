@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_api::{
-    BootId, Directory, DirectoryDelta, Epoch, IntervalMap, KeyInterval, NodeEntry, NodeId,
-    NodeState, NodeStatus, RangeId, ReplicaState, ReplicaStatus, Route,
+    BootId, Directory, DirectoryDelta, DiskTrust, Epoch, IntervalMap, KeyInterval, NodeEntry,
+    NodeId, NodeState, NodeStatus, RangeId, ReplicaState, ReplicaStatus, Route,
 };
 use futures::{StreamExt, future::join_all, stream};
 
@@ -33,6 +33,8 @@ pub struct NodeReport {
     pub entry: NodeEntry,
     /// Its status, or why there is none. A lost node is not asked.
     pub status: Result<NodeStatus, Error>,
+    /// Whether it reports a trusted or unverified replica. That can be in no [`RangeReport`], as during a move or a split.
+    pub has_usable_replica: bool,
 }
 
 /// What the members of one range report.
@@ -60,9 +62,13 @@ impl Survey {
     /// of a move may replace a voter.
     pub fn has_connected_majority(&self, range: &RangeReport, stopped_nodes: &[NodeId]) -> bool {
         let mut voters = range.list_voters();
+        // A move's target is ready until it learns of the move, even if it has lost its copy or lacks the closing.
+        voters.retain(|voter| {
+            range.replicas.get(voter).is_some_and(|r| r.epoch.route_number >= range.route.number)
+        });
         let find_status = |id: NodeId| {
             let index = self.nodes.binary_search_by_key(&id, |node| node.entry.info.id).ok()?;
-            let NodeReport { entry, status } = &self.nodes[index];
+            let NodeReport { entry, status, .. } = &self.nodes[index];
             // Clients do not find a node at an unlisted address.
             status.as_ref().ok().filter(|s| s.info.grpc_address == entry.info.grpc_address)
         };
@@ -250,7 +256,7 @@ fn create_node_report(
     let (id, listed_address) = (entry.info.id, entry.info.grpc_address.clone());
     let error = match answer {
         Ok((status, replicas)) if status.info.id == id => {
-            return (NodeReport { entry, status: Ok(status) }, replicas);
+            return attach_statuses(entry, (status, replicas));
         }
         Ok((status, _)) => {
             create_unavailable_error(format!("{listed_address} is now node {}", status.info.id))
@@ -265,10 +271,18 @@ fn create_node_report(
     });
     match candidates.next() {
         Some((status, replicas)) if candidates.all(|(other, _)| other.boot == status.boot) => {
-            (NodeReport { entry, status: Ok(status.clone()) }, replicas.clone())
+            attach_statuses(entry, (status.clone(), replicas.clone()))
         }
-        _ => (NodeReport { entry, status: Err(error) }, Vec::new()),
+        _ => (NodeReport { entry, status: Err(error), has_usable_replica: false }, Vec::new()),
     }
+}
+
+fn attach_statuses(
+    entry: NodeEntry,
+    (status, replicas): NodeStatuses,
+) -> (NodeReport, Vec<ReplicaStatus>) {
+    let has_usable_replica = replicas.iter().any(|replica| replica.trust != DiskTrust::Unusable);
+    (NodeReport { entry, status: Ok(status), has_usable_replica }, replicas)
 }
 
 fn list_entries(directory: &Directory) -> Vec<NodeEntry> {
@@ -326,7 +340,7 @@ fn group_replicas(
 
 #[cfg(test)]
 mod tests {
-    use epochkv_api::{DiskTrust, EpochNumber, Member, ProtocolKind};
+    use epochkv_api::{EpochNumber, Member, ProtocolKind};
 
     use super::*;
 

@@ -232,3 +232,32 @@ async fn node_is_not_declared_lost_while_none_of_its_peers_answers() {
     let output = runner.run_line("cluster declare-lost 3 --timeout 10s", 3);
     output.assert_error_contains("node 3 may be running");
 }
+
+/// The node could be a former member with the only copy, which the stalled range's route does not show.
+#[tokio::test]
+async fn no_node_can_stop_while_a_range_is_stalled() {
+    let runner = Runner::start(4).await;
+    runner.run_line("cluster drain 4 --timeout 1m", 0);
+    runner.run_line("cluster can-stop 4 --wait 1m", 0);
+    runner.run_line("fault kill 2 3", 0);
+    let answer = runner.run_json("cluster can-stop 4 --wait 0s --timeout 1m", 1);
+    assert_eq!(answer["endangered_ranges"].as_array().unwrap().len(), 2, "{answer}");
+}
+
+#[tokio::test]
+async fn ready_member_counts_for_a_majority_only_with_a_replica_of_the_route() {
+    let runner = Runner::start(3).await;
+    let admin = runner.cluster.create_admin_client().unwrap();
+    let can_stop = |survey: &Survey| survey.has_connected_majority(&survey.ranges[1], &[NodeId(2)]);
+    let mut survey = admin.survey_cluster().await.unwrap();
+    wait_until("node 2 can stop", async || {
+        survey = admin.survey_cluster().await.unwrap();
+        can_stop(&survey)
+    })
+    .await;
+    let mut later_route = survey.clone();
+    later_route.ranges[1].route.number.0 += 1;
+    assert!(!can_stop(&later_route));
+    survey.ranges[1].replicas.remove(&NodeId(3));
+    assert!(!can_stop(&survey));
+}

@@ -90,6 +90,20 @@ pub fn send_statement(
     run_cluster_command(cluster, &["confirm-disks", "--listing", listing, statement])
 }
 
+/// Asserts that `statement` is refused because it leaves no majority, and sends it again with the option for that.
+pub fn reject_despite_lost_majority(
+    cluster: &TestCluster,
+    listing: &str,
+    statement: &str,
+) -> (Option<i32>, String) {
+    let (code, output) = send_statement(cluster, listing, statement);
+    assert!(code == Some(3) && output.contains("without a majority of usable disks"), "{output}");
+    run_cluster_command(
+        cluster,
+        &["confirm-disks", "--listing", listing, statement, "--accept-lost-majority"],
+    )
+}
+
 /// Starts all nodes, and states that none of `unverified_nodes`, which must be the listed ones, was restored.
 pub async fn start_and_confirm_nodes(cluster: &TestCluster, unverified_nodes: &str) {
     cluster.start_nodes(&NODES).await.unwrap();
@@ -183,7 +197,7 @@ async fn restored_node_is_rejected_although_its_marker_was_restored_too() {
     assert_eq!(get_trust(&cluster, NODES[0]).await, DiskTrust::Unverified);
     assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Trusted);
 
-    let (code, output) = send_statement(&cluster, &listing, "--restored=3");
+    let (code, output) = reject_despite_lost_majority(&cluster, &listing, "--restored=3");
     assert_eq!(code, Some(0), "{output}");
     assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Unusable);
     start_and_confirm_nodes(&cluster, "4, 5").await;
@@ -248,6 +262,19 @@ async fn running_node_with_an_unverified_disk_is_not_declared_lost() {
     let (cluster, listing) = start_rebooted_majority().await;
     let (code, output) = run_cluster_command(&cluster, &["declare-lost", "2"]);
     assert!(code == Some(3) && output.contains("node 2 is running"), "{output}");
+
+    let (code, output) = send_statement(&cluster, &listing, "--none-restored");
+    assert_eq!(code, Some(0), "{output}");
+    let result = common::connect_client(&cluster, None).await.get(KEY).await.unwrap();
+    assert_eq!(result.value, Some("acknowledged".into()));
+}
+
+#[tokio::test]
+async fn rejection_that_leaves_no_usable_majority_is_refused_without_an_effect() {
+    let (cluster, listing) = start_rebooted_majority().await;
+    let (code, output) = send_statement(&cluster, &listing, "--restored=2");
+    assert!(code == Some(3) && output.contains("has since been rebuilt"), "{output}");
+    assert_eq!(get_trust(&cluster, NODES[1]).await, DiskTrust::Unverified);
 
     let (code, output) = send_statement(&cluster, &listing, "--none-restored");
     assert_eq!(code, Some(0), "{output}");

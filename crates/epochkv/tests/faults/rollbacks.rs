@@ -2,7 +2,7 @@
 
 use epochkv_consensus::NodeId;
 
-use super::confirm_disks::{run_cluster_command, send_statement, wait_for_listing};
+use super::confirm_disks::{reject_despite_lost_majority, run_cluster_command, wait_for_listing};
 use super::markers::{DirectorySnapshot, KEY, write_value};
 use crate::common;
 use crate::scenario::recorder::Recorder;
@@ -74,7 +74,7 @@ async fn rolled_back_holder_beside_emptied_holders_does_not_serve() {
     cluster.start_nodes(&cluster.list_nodes()).await.unwrap();
     assert_range_stalls(&cluster, &members).await;
     let listing = wait_for_listing(&cluster, "6").await;
-    let (code, output) = send_statement(&cluster, &listing, "--restored=6");
+    let (code, output) = reject_despite_lost_majority(&cluster, &listing, "--restored=6");
     assert_eq!(code, Some(0), "{output}");
     assert_range_stalls(&cluster, &members).await;
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use epochkv_consensus::{KeyInterval, RangeId};
-use epochkv_control::DirectoryDelta;
+use epochkv_control::{DirectoryDelta, Route};
 
 use crate::context::NodeContext;
 use crate::range::RangeTable;
@@ -26,9 +26,19 @@ impl Default for Assignments {
     }
 }
 
-/// Returns whether the node has, or has deleted, a replica of range `id`.
-fn is_held(id: RangeId, ranges: &RangeTable) -> bool {
-    ranges.find(id).is_some() || ranges.removed.contains_key(&id)
+/// Returns whether the node has a replica of the range of `route`, or has deleted one of that route or a later one. A replica
+/// that it deleted before the range moved here says nothing about this assignment.
+fn is_held(route: &Route, ranges: &RangeTable) -> bool {
+    ranges.find(route.range).is_some()
+        || ranges
+            .removed
+            .get(&route.range)
+            .is_some_and(|removed| removed.epoch_number >= route.number)
+}
+
+/// Returns whether `route` assigns a replica to this node that it lacks.
+fn is_missing(route: &Route, ranges: &RangeTable, context: &NodeContext) -> bool {
+    route.nodes.contains(&context.get_own_id()) && !is_held(route, ranges)
 }
 
 /// Returns whether range `id` is held, or no longer assigned to this node.
@@ -37,9 +47,9 @@ fn is_settled(
     ranges: &RangeTable,
     context: &NodeContext,
 ) -> bool {
-    is_held(*id, ranges)
+    ranges.find(*id).is_some()
         || !(context.get_directory().iter_overlapping_routes(keys))
-            .any(|route| route.range == *id && route.nodes.contains(&context.get_own_id()))
+            .any(|route| route.range == *id && is_missing(route, ranges, context))
 }
 
 impl Assignments {
@@ -52,9 +62,7 @@ impl Assignments {
         context: &mut NodeContext,
     ) -> bool {
         let missing = delta.iter_routes().filter(|route| {
-            route.range != RangeId::CONFIGURATION
-                && route.nodes.contains(&context.get_own_id())
-                && !is_held(route.range, ranges)
+            route.range != RangeId::CONFIGURATION && is_missing(route, ranges, context)
         });
         self.unsettled.extend(missing.map(|route| (route.range, route.interval.clone())));
         let has_changed = context.apply_directory_delta(delta);
@@ -73,10 +81,32 @@ impl Assignments {
 
     /// Returns whether the directory is complete, and the node has or has deleted every replica that it assigns to it.
     pub fn are_held(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
-        let is_configuration_assigned = (context.get_directory().get_configuration_route())
-            .is_some_and(|route| route.nodes.contains(&context.get_own_id()));
+        let configuration_route = context.get_directory().get_configuration_route();
         self.first_unrouted_key.is_none()
-            && (!is_configuration_assigned || is_held(RangeId::CONFIGURATION, ranges))
+            && !configuration_route.is_some_and(|route| is_missing(route, ranges, context))
             && self.unsettled.iter().all(|entry| is_settled(entry, ranges, context))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::EpochNumber;
+
+    use super::*;
+    use crate::range::RemovedRange;
+
+    #[test]
+    fn replica_that_was_deleted_before_a_route_does_not_count_for_it() {
+        let (range, mut ranges) = (RangeId(1), RangeTable::default());
+        let removed = RemovedRange { epoch_number: EpochNumber(5), ..Default::default() };
+        ranges.insert_removed(range, removed);
+        let create_route = |number| Route {
+            range,
+            number: EpochNumber(number),
+            interval: KeyInterval::default(),
+            nodes: Vec::new(),
+        };
+        assert!(is_held(&create_route(5), &ranges));
+        assert!(!is_held(&create_route(6), &ranges));
     }
 }

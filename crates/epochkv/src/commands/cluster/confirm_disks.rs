@@ -3,21 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use epochkv_api::{DiskTrust, Health, NodeId, NodeStatus, Problem};
-use epochkv_client::{AdminClient, Error, Survey, find_unverified_disks};
+use epochkv_api::{DiskTrust, Health, Member, NodeId, NodeStatus, Problem};
+use epochkv_client::{AdminClient, Error, RangeReport, Survey, find_unverified_disks};
 use serde_json::json;
 
 use crate::connection::ConnectionOptions;
 use crate::exit_status::ExitStatus;
 use crate::output::{format_count, note_output_error, print_diagnostic, print_outcome};
 
+const EARLIER_RESTORE_NOTE: &str = "A restore does not count if the node has since been rebuilt and has voted in \
+     all its ranges, as it has if `cluster status` was healthy afterwards.";
+
 /// The arguments of `cluster confirm-disks`.
 #[derive(Debug, clap::Args)]
 pub struct ConfirmDisksArguments {
-    /// State that none of the listed nodes' data directories was restored from an older copy
+    /// State that none of the listed nodes' data directories was restored from an older copy since that node last
+    /// voted in all its ranges
     #[arg(long, conflicts_with = "restored")]
     none_restored: bool,
-    /// State that these nodes' data directories, and no others, were restored from an older copy
+    /// State that these nodes' data directories, and no others, were restored from an older copy since then. Their
+    /// rejection is final
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     restored: Vec<u32>,
     /// The ID of the list of nodes that the statement is about, which the command prints without an option
@@ -31,6 +36,10 @@ pub struct ConfirmDisksArguments {
     /// directory has run on another machine stays unverified
     #[arg(long)]
     originals_emptied: bool,
+    /// Reject the --restored nodes even if a range then lacks a majority of usable disks among its answering members.
+    /// Unless enough other members return with their data, only a salvage or a backup recovers that range
+    #[arg(long, requires = "restored")]
+    accept_lost_majority: bool,
 }
 
 pub(super) async fn run_confirm_disks(
@@ -67,6 +76,9 @@ pub(super) async fn run_confirm_disks(
     }
     let restored_statuses = restored.iter().map(|&node| get_restored_status(node, &survey));
     let restored_statuses = restored_statuses.collect::<Result<Vec<_>>>()?;
+    if !arguments.accept_lost_majority {
+        check_remaining_majorities(&restored_statuses, &survey)?;
+    }
     listed.retain(|node| !restored.contains(&node.info.id));
     let (moved, listed): (Vec<_>, Vec<_>) = listed
         .into_iter()
@@ -151,6 +163,30 @@ fn get_restored_status(node: NodeId, survey: &Survey) -> Result<&NodeStatus> {
              changed. Start it, or empty its data directory and omit it from --restored"
         ))
     })
+}
+
+/// Refuses a rejection of the `restored` nodes that takes a replica from a range, and leaves it no usable majority.
+fn check_remaining_majorities(restored: &[&NodeStatus], survey: &Survey) -> Result<()> {
+    let loses_majority = |range: &&RangeReport| {
+        let usable = range.replicas.iter().filter(|(_, r)| r.trust != DiskTrust::Unusable);
+        // A replica whose epoch names the running boot stays usable.
+        let (rejected, remaining): (Vec<_>, Vec<_>) = usable.partition(|&(&node, replica)| {
+            restored.iter().any(|status| {
+                status.info.id == node
+                    && !replica.epoch.members.contains(&Member { node, boot: Some(status.boot) })
+            })
+        });
+        !rejected.is_empty() && remaining.len() < range.get_quorum_size()
+    };
+    match survey.ranges.iter().filter(loses_majority).count() {
+        0 => Ok(()),
+        count => Err(ExitStatus::Refused.into_error(format!(
+            "the rejection is final, and would leave {} without a majority of usable disks among the answering \
+             members. Nothing was changed. {EARLIER_RESTORE_NOTE} If the restore was later, start the missing members \
+             first, or add --accept-lost-majority",
+            format_count(count, "range")
+        ))),
+    }
 }
 
 /// Sends the operator's statement to nodes, and reports no refusal after one of them has applied it.
@@ -252,7 +288,7 @@ pub(super) fn format_question(statuses: &[&NodeStatus], connection: &ConnectionO
     }
     let mut question = format!(
         "Starting the missing nodes with their data also ends the stall. Otherwise, find out whether \
-         one of these data directories was restored from a backup or a disk snapshot. A wrong answer \
+         one of these data directories was restored from a backup or a disk snapshot. {EARLIER_RESTORE_NOTE} A wrong answer \
          can lose acknowledged writes. If a node runs on a copy of its directory or a clone of its \
          machine, empty the original first: its start can lose them too.{}\n  \
          None was:   {command} --none-restored\n  \

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use epochkv_api::{
-    ClusterSummary, ClusterVersion, DiskTrust, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus,
+    ClusterSummary, ClusterVersion, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus,
     OperatorCommand,
 };
 use epochkv_client::{AdminClient, Error, NodeClient, Survey, find_blocked_drains};
@@ -293,7 +293,7 @@ pub(super) async fn run_declare_lost(
         let peers = list_reaching_nodes(lost, &survey);
         let reason = match &report.status {
             _ if arguments.force || report.entry.state == NodeState::Lost => break survey,
-            Ok(status) if is_voter(status, &survey) => {
+            Ok(status) if status.voting_replica_count > 0 || report.has_usable_replica => {
                 "is running and votes, or holds a trusted or unverified replica".to_owned()
             }
             Ok(_) => break survey,
@@ -332,12 +332,6 @@ pub(super) async fn run_declare_lost(
          recorded it ({error}); run the command again when `cluster status` shows that it serves",
         others.len()
     )))
-}
-
-/// Returns whether the node of `status` votes, or would with an intact disk once a switch, a catch-up or a stall has ended.
-fn is_voter(status: &NodeStatus, survey: &Survey) -> bool {
-    let mut replicas = survey.ranges.iter().filter_map(|range| range.replicas.get(&status.info.id));
-    status.voting_replica_count > 0 || replicas.any(|r| r.trust != DiskTrust::Unusable)
 }
 
 /// Returns the nodes that have recently completed a round trip to `node`.

@@ -288,14 +288,14 @@ pub(super) async fn run_can_stop(
     Ok(ExitStatus::from_check(ranges.is_empty()))
 }
 
-/// Returns the ranges that have a member or a move's target in `nodes`, and no voting majority without them.
+/// Returns the ranges that have no voting majority without `nodes`.
+///
+/// That includes the stalled ranges of other members. Until a move or a split is recorded, its former members can have the
+/// only copy, and a node that does not answer does not show whether it is one of them.
 fn list_endangered_ranges<'a>(
     assessment: &'a Assessment,
     nodes: &[NodeId],
 ) -> Vec<(&'a RangeReport, &'a RangeHealth)> {
-    let is_endangered = |range: &RangeReport| {
-        range.route.nodes.iter().chain(&range.target_nodes).any(|node| nodes.contains(node))
-            && !assessment.survey.has_connected_majority(range, nodes)
-    };
-    assessment.iter_ranges().filter(|(range, _)| is_endangered(range)).collect()
+    let is_endangered = |range| !assessment.survey.has_connected_majority(range, nodes);
+    assessment.iter_ranges().filter(|&(range, _)| is_endangered(range)).collect()
 }
