@@ -61,6 +61,11 @@ impl CommandError {
         matches!(self, Self::Unsupported(..) | Self::Incompatible(_))
     }
 
+    /// Returns whether the error depends on the token, which can change between the attempts of a command.
+    pub fn is_access_error(&self) -> bool {
+        matches!(self, Self::Unauthenticated | Self::Forbidden(..))
+    }
+
     /// Returns this error as [`Self::Incompatible`], with the same text.
     pub fn into_incompatibility(self) -> Self {
         Self::Incompatible(self.to_string().trim_start_matches("ERR ").into())

@@ -76,24 +76,28 @@ impl<'a> Session<'a> {
 
     /// Handles `command`: a name and its arguments.
     pub fn handle_command(&mut self, command: &[Bytes]) -> Action {
+        let was_open = self.transaction.is_open();
         match Keyword::new(&command[0]).as_str() {
             "quit" => Action::Close(Reply::OK),
             // A web page can make a browser send a request whose body is inline commands.
             "post" | "host:" => {
                 Action::Close(Reply::from_error("ERR this port does not serve HTTP"))
             }
-            _ => self.dispatch_command(command).unwrap_or_else(|mut error| {
-                if self.transaction.is_open()
+            _ => self.dispatch_command(command).unwrap_or_else(|error| {
+                let is_exec = was_open
                     && Specification::find_handler(command)
-                        .is_some_and(Handler::executes_transaction)
-                {
-                    error = error.into_exec_error();
-                }
+                        .is_some_and(Handler::executes_transaction);
                 // A `WATCH` without a key protects nothing.
                 if error != CommandError::ArgumentCount("watch") || self.transaction.is_open() {
                     self.record_refused_command(command);
                 }
-                Action::Reply(Reply::from_error(error))
+                self.transaction.record_access_error(&error);
+                Action::Reply(match is_exec {
+                    // `EXECABORT` would deny the effect of the attempt that a library is resending.
+                    true if error.is_access_error() => Reply::from_refusal(true, error),
+                    true => Reply::from_error(error.into_exec_error()),
+                    false => Reply::from_error(error),
+                })
             }),
         }
     }
@@ -309,9 +313,7 @@ impl<'a> Session<'a> {
                     TransactionKind::Commit
                 };
                 let task = std::mem::take(&mut self.transaction).create_task(kind, request_id);
-                return task
-                    .and_then(|task| self.submit_transaction(task, name))
-                    .map_err(CommandError::into_exec_error);
+                return task.and_then(|task| self.submit_transaction(task, name));
             }
             (ControlCommand::Exec | ControlCommand::Commit | ControlCommand::Discard, false) => {
                 return reply_with_error(&format!("{} without MULTI", name.to_ascii_uppercase()));

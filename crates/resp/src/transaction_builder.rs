@@ -54,6 +54,8 @@ pub struct TransactionBuilder {
     watched_size: usize,
     /// Whether a `WATCH` was refused, so that `watched_keys` lacks its keys.
     has_refused_watch: bool,
+    /// The error with which the token has failed the transaction or its `WATCH`. It may have permitted an earlier attempt.
+    access_error: Option<CommandError>,
 }
 
 impl QueuedCommands {
@@ -91,6 +93,13 @@ impl TransactionBuilder {
     pub fn record_overload(&mut self) {
         if self.is_open() {
             self.phase = Phase::Overloaded;
+        }
+    }
+
+    /// Notes that a command has got `error`, if that depends on the token and has failed the next transaction.
+    pub fn record_access_error(&mut self, error: &CommandError) {
+        if error.is_access_error() && (self.is_open() || self.has_refused_watch) {
+            self.access_error = Some(error.clone());
         }
     }
 
@@ -145,6 +154,9 @@ impl TransactionBuilder {
         kind: TransactionKind,
         request_id: Option<Bytes>,
     ) -> Result<TransactionTask, CommandError> {
+        if let Some(error) = self.access_error {
+            return Err(error);
+        }
         let Phase::Open(mut queued) = self.phase else { return Err(CommandError::PreviousErrors) };
         if self.has_refused_watch {
             return Err(CommandError::Invalid(

@@ -2,7 +2,9 @@
 
 use std::process::Command;
 
-use super::node::{ADMIN_TOKEN, REQUIRE_TOKENS, RespClient, TestNode, WRITE_TOKEN, wait_until};
+use super::node::{
+    ADMIN_TOKEN, REFUSED_WRITE, REQUIRE_TOKENS, RespClient, TestNode, WRITE_TOKEN, wait_until,
+};
 
 const DENIED: &str = "-NOPERM";
 
@@ -73,11 +75,11 @@ fn commands_are_limited_to_the_prefixes() {
         ("MULTI", "+OK"),
         ("SET shop:a 3", "+QUEUED"),
         ("GET secret", DENIED),
-        ("EXEC", "-EXECABORT"),
+        ("EXEC", &format!("{REFUSED_WRITE}NOPERM")),
         ("WATCH shop:a secret", DENIED),
         ("MULTI", "+OK"),
         ("SET shop:a 3", "+QUEUED"),
-        ("EXEC", "-EXECABORT"),
+        ("EXEC", &format!("{REFUSED_WRITE}NOPERM")),
         ("WATCH shop:a", "+OK"),
         ("MULTI", "+OK"),
         ("SET shop:b 3", "+QUEUED"),
@@ -102,11 +104,29 @@ fn reload_applies_to_queued_commands_and_watched_keys() {
     writer.assert_replies(&[("MULTI", "+OK"), ("SET shop:a 3", "+QUEUED")]);
     watcher.assert_replies(&[("WATCH shop:a", "+OK")]);
     install_prefix(&node, "secret", "shop:a");
-    writer.assert_replies(&[("EXEC", "-EXECABORT")]);
+    writer.assert_replies(&[("EXEC", &format!("{REFUSED_WRITE}NOPERM"))]);
     watcher.assert_replies(&[
         ("MULTI", "+OK"),
         ("SET secret 3", "+QUEUED"),
-        ("EXEC", "-EXECABORT"),
+        ("EXEC", &format!("{REFUSED_WRITE}NOPERM")),
     ]);
     connect_client(&node, ADMIN_TOKEN).assert_replies(&[("MGET shop:a secret", "*2 1 2")]);
+}
+
+/// A library resends a transaction whose replies were lost, and reports only the last ones.
+#[test]
+fn resend_with_a_narrowed_or_missing_token_does_not_deny_the_effect_of_a_transaction() {
+    let node = start_node();
+    let send_booking = |client: &mut RespClient| {
+        client.send_bytes("MULTI\r\nONCE id INCR shop:count\r\nEXEC\r\n");
+        [(); 3].map(|()| client.read_reply())[2].clone()
+    };
+    assert_eq!(send_booking(&mut connect_client(&node, WRITE_TOKEN)), "*1 :1");
+    install_prefix(&node, "secret", "shop:a");
+    for (mut client, code) in
+        [(connect_client(&node, WRITE_TOKEN), "NOPERM"), (node.connect_resp(), "NOAUTH")]
+    {
+        let reply = send_booking(&mut client);
+        assert!(reply.starts_with(&format!("{REFUSED_WRITE}{code}")), "{reply}");
+    }
 }

@@ -178,7 +178,8 @@ fn role_read_executes_only_transactions_that_read() {
         ("WATCH a", "+OK"),
     ]);
     assert!(
-        execute_transaction(&mut client, &["GET a", "SET b 1"], "EXEC").starts_with("-EXECABORT")
+        execute_transaction(&mut client, &["GET a", "SET b 1"], "EXEC")
+            .starts_with(&format!("{}NOPERM", super::node::REFUSED_WRITE))
     );
     assert_eq!(execute_transaction(&mut client, &["GET a", "EXISTS a b"], "EXEC"), "*2 $-1 :0");
 }

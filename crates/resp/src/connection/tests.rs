@@ -421,6 +421,22 @@ async fn long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s() {
     assert!(duration < Duration::from_secs(3), "go-redis resends the pipeline");
 }
 
+/// A known issue: redis-py returns the connection to its pool without `UNWATCH`. Forgetting the keys would leave the
+/// transaction of a client that has not awaited its `WATCH` unguarded.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the failed WATCH guards the transaction")]
+async fn failed_watch_of_redis_py_does_not_guard_the_next_transaction() {
+    let mut connection = TestConnection::new();
+    run_pipeline(&mut connection, "CLIENT SETINFO LIB-NAME redis-py\r\n").await;
+    let (_, tag, sink) = connection.submit_commands("WATCH a\r\n").await.remove(0);
+    sink.send(tag, Response::Refused(Refusal::Unavailable));
+    connection.run_connection(Duration::from_millis(10)).await;
+    assert_eq!(connection.read_error_code(), "-UNAVAILABLE");
+    let requests = connection.submit_commands("MULTI\r\nSET b 1\r\nEXEC\r\n").await;
+    let [(Request::Transaction(transaction), ..)] = &requests[..] else { unreachable!() };
+    assert!(transaction.has_one_key(), "the failed WATCH guards the transaction");
+}
+
 /// go-redis has sent the pipeline again by then.
 #[tokio::test(start_paused = true)]
 async fn write_without_an_id_behind_slow_reads_of_go_redis_is_refused() {

@@ -1,0 +1,18 @@
+# `EXECABORT` denied an applied transaction after its token had changed
+
+Found by an independent test of the clients, by a model.
+
+**Symptom.** A transaction applied, and its replies were lost. An operator narrowed the token, and ioredis resent the commands by itself. The program got only `EXECABORT`, which says that nothing was applied.
+
+**Cause.** Only a refusal for overload considered an earlier attempt.
+
+**Fix.** If the token has failed the transaction, its `WATCH` or its last command, the reply is `UNKNOWN` with the cause `NOPERM` or `NOAUTH`. A queued command keeps its own error.
+
+A transaction without an ID still gets `EXECABORT` from `require_request_ids` and the rule on counters. That is wrong only for a resend to a node with other settings.
+
+## Record
+
+- Class: A
+- State: Fixed for tokens
+- Test: `resend_with_a_narrowed_or_missing_token_does_not_deny_the_effect_of_a_transaction`
+- Cost of the fix: A first attempt with an insufficient token gets `UNKNOWN` too
