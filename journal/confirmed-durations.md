@@ -57,7 +57,7 @@ The measurements also hid three older mutants (`deadline-uses-the-own-clock`, `d
 [The review](review-of-logged-durations-catch-up-and-prefixes.md) found and fixed one more early expiry with three replicas. It also noted that a correction by a suspended node lost the measurement, whose ID has the old deadline.
 A lookup now includes the key's earlier deadlines, as it did for extensions. That has a unit test only.
 
-**What remains** is in the README. At the memory bound the smallest excess is dropped, and with only uncompared measurements a new one is not taken. A restored backup has only the logged deadline.
+[One clock for deadlines](one-clock-for-deadlines.md) has closed the following cases. **What remained** in 0.4.0: At the memory bound the smallest excess is dropped, and with only uncompared measurements a new one is not taken. A restored backup has only the logged deadline.
 One summary of the dropped measurements would close the first, but would delay every key by the largest dropped excess until the latest dropped deadline, and copies would spread that. Buckets by start time would not; they were not built.
 
 ## Changed tests

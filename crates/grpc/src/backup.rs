@@ -76,20 +76,26 @@ pub async fn start_backup(
     if has_requests || selection.is_some() {
         authorize_requests()?;
     }
+    let request_copy = async |is_point| {
+        let copy = request_copy(node, CopyRequest { range, is_point }).await?;
+        // An export has no request records, and shows the stored deadlines like any read.
+        let measured_ends = if has_requests { copy.measured_ends } else { Default::default() };
+        Ok::<_, Refusal>(RangeCopy { measured_ends, ..copy })
+    };
     if let Some(query) = &query
         && query.records.is_none_or(|records| records.since_s.is_some())
     {
-        let copy = request_copy(node, CopyRequest { range, is_point: has_requests }).await?;
+        let copy = request_copy(has_requests).await?;
         return send_buffered_copy(copy, query.clone(), budget).await;
     }
-    let mut copy = request_copy(node, CopyRequest { range, is_point: false }).await?;
+    let mut copy = request_copy(false).await?;
     let permit = budget.reserve_store(&copy.store)?;
     if let Some(selection) = selection {
         return Ok(send_statistics(copy, selection, permit));
     }
     // Without a leader a point can cost a switch, so it is requested only after the reservation, which can fail.
     if has_requests && !matches!(copy.epoch.protocol, ProtocolKind::MultiPaxos { .. }) {
-        copy = request_copy(node, CopyRequest { range, is_point: true }).await?;
+        copy = request_copy(true).await?;
     }
     if let Some(content) = find_unsupported_content(&request, &copy) {
         return Err(Refusal::invalid(format!(
@@ -102,7 +108,7 @@ pub async fn start_backup(
     let (header, copy, query, permit) = task.await.expect("the encoding does not panic");
     let (sender, receiver) = mpsc::channel(1);
     tokio::spawn(async move {
-        let items = iter_items(&copy.store, query.as_ref());
+        let items = iter_items(&copy, query.as_ref());
         send_chunks(iter_chunks(header, items), sender, permit).await
     });
     Ok(ReceiverStream::new(receiver))
@@ -137,7 +143,7 @@ async fn send_buffered_copy(
     let buffering_permit = budget.buffering_permits.clone().acquire_owned().await;
     let task = tokio::task::spawn_blocking(move || {
         let header = create_snapshot_header(&copy, Some(&query));
-        let chunks = iter_chunks(header, iter_items(&copy.store, Some(&query)));
+        let chunks = iter_chunks(header, iter_items(&copy, Some(&query)));
         (Vec::from_iter(chunks), buffering_permit)
     });
     let (chunks, _buffering_permit) = task.await.expect("the encoding does not panic");
@@ -192,7 +198,7 @@ fn needs_id_sets(RangeCopy { store, horizon_s, .. }: &RangeCopy) -> bool {
         || store.find_expired_ids(*horizon_s).is_some_and(|ids| ids.has_expiry_from(limit_s))
 }
 
-fn create_header(RangeCopy { epoch, store, horizon_s }: &RangeCopy) -> BackupChunk {
+fn create_header(RangeCopy { epoch, store, horizon_s, .. }: &RangeCopy) -> BackupChunk {
     let removed_ids = Some(store.export_removed_ids(&epoch.interval)).filter(|ids| !ids.is_empty());
     BackupChunk {
         epoch: encode_json(epoch),
@@ -213,7 +219,12 @@ fn create_header(RangeCopy { epoch, store, horizon_s }: &RangeCopy) -> BackupChu
 fn create_snapshot_header(copy: &RangeCopy, query: Option<&SnapshotQuery>) -> BackupChunk {
     let Some(SnapshotQuery { keys, records }) = query else { return create_header(copy) };
     let queues = match records {
-        Some(_) => postcard::to_extend(&copy.store.copy_queues(keys), Vec::new()),
+        Some(_) => {
+            let mut queues = copy.store.copy_queues(keys);
+            let queued_keys = queues.queues.iter().map(|(key, _)| key);
+            queues.measured_ends = copy.measured_ends.select_keys(queued_keys);
+            postcard::to_extend(&queues, Vec::new())
+        }
         None => postcard::to_extend(&copy.store.summarize_queues(keys), Vec::new()),
     };
     BackupChunk {
@@ -224,16 +235,17 @@ fn create_snapshot_header(copy: &RangeCopy, query: Option<&SnapshotQuery>) -> Ba
 }
 
 fn iter_items<'a>(
-    store: &'a Store,
+    RangeCopy { store, measured_ends, .. }: &'a RangeCopy,
     query: Option<&'a SnapshotQuery>,
-) -> Box<dyn Iterator<Item = BackupItem> + Send + 'a> {
-    match query {
+) -> impl Iterator<Item = BackupItem> + Send + 'a {
+    let items: Box<dyn Iterator<Item = BackupItem> + Send> = match query {
         Some(SnapshotQuery { keys, records: Some(records) }) => {
             store.iter_selected_items(keys, *records)
         }
         Some(SnapshotQuery { records: None, .. }) => Box::new(std::iter::empty()),
         None => Box::new(store.iter_backup_items()),
-    }
+    };
+    items.map(|item| measured_ends.correct_item(item))
 }
 
 fn iter_chunks(

@@ -132,7 +132,7 @@ pub async fn scan_ranges(node: &NodeHandle, memory: &ClientMemory, scan: Scan) -
 /// Converts the node's answer to a data request.
 pub fn encode_outcome(mut response: Response, generated_id: Bytes, node: &NodeHandle) -> Outcome {
     if let Some(deadline) = find_deadline_mut(&mut response) {
-        deadline.ttl_ms = deadline.get_remaining_ms(node.get_request_id_time_ms());
+        deadline.ttl_ms = deadline.get_remaining_ms(node.get_deadline_time_ms());
     }
     match response {
         Response::Get(result) => Reply::Get(result).into(),

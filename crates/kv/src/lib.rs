@@ -34,12 +34,14 @@ pub use command::*;
 pub use expired_ids::ExpiredIdSet;
 pub use lifetime::{
     Deadline, Expiry, ExpiryCondition, Hold, HoldAction, HoldEnd, HoldLeg, HoldRequest, HoldResult,
-    Lifetime, LifetimeOperation, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT, ReceiptKind, TimeBounds,
+    Lifetime, LifetimeOperation, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT, MeasuredDeadlines,
+    MeasuredEnds, MeasurementSummary, ReceiptKind, TimeBounds, hash_hold_id,
 };
 pub use packed_map::prefetch_value;
 pub use payload::{
-    encode_batch, encode_command, encode_command_with_digest, encode_part, encode_settle,
-    find_encoded_expiry_s, get_encoded_key, insert_reservation, visit_encoded_durations,
+    CommandDuration, encode_batch, encode_command, encode_command_with_digest, encode_part,
+    encode_settle, find_encoded_expiry_s, get_encoded_key, insert_reservation,
+    visit_encoded_durations,
 };
 pub use queue::{
     AttemptKnowledge, AttemptOutcomes, AttemptStatus, DrainedEntries, EntryEvaluation, EntryNumber,

@@ -10,11 +10,12 @@ use epochkv_kv::MemoryUse;
 use smallvec::SmallVec;
 
 use crate::backoff::Backoff;
+use crate::clock::deadline_clock::{ClockSources, DeadlineClock};
 use crate::clock::durations::Durations;
 use crate::clock::second_clock::MAX_GRANT_DURATION_US;
 use crate::clock::stamp_history::{HistoryGap, StampHistory, add_abandoned_times};
 use crate::clock::wall_clock::AbandonedTimes;
-use crate::clock::wall_clock::WallClock;
+use crate::clock::wall_clock::{MAX_REPLICA_COUNT, WallClock};
 use crate::events::{Events, RoutePosition};
 use crate::flat_intervals::FlatIntervals;
 use crate::format::{FrameKind, LogRecord, Metadata, NodeCondition, RelayPath, TransactionMessage};
@@ -25,7 +26,7 @@ use crate::network::{Links, TransactionBuffers};
 use crate::outbox::Outbox;
 use crate::overlay::{MAX_HOP_COUNT, Overlay};
 use crate::proposal_streams::ProposalStreams;
-use crate::{LocalReadStatus, NodeConfig, ReadFallback, ReadMode, Settings, Time};
+use crate::{LocalReadStatus, NodeConfig, OutgoingFrame, ReadFallback, ReadMode, Settings, Time};
 
 /// The time after which messages take another path. It is no divisor of the intervals at which they are repeated.
 const ROTATION_INTERVAL_US: u64 = 1_300_000;
@@ -55,6 +56,7 @@ pub(crate) struct NodeContext {
     pub backoff: Backoff,
     pub transaction_buffers: TransactionBuffers,
     pub durations: Durations,
+    pub deadline_clock: DeadlineClock,
     config: NodeConfig,
     boot: BootId,
     booted_at_us: u64,
@@ -308,6 +310,7 @@ impl NodeContext {
             booted_at_us: now.monotonic_us,
             log_backlogs: LogBacklogs::default(),
             durations: Durations::default(),
+            deadline_clock: DeadlineClock::default(),
             now,
             wall_clock: WallClock::default(),
             metadata,
@@ -346,6 +349,7 @@ impl NodeContext {
 
     pub fn advance_time(&mut self, elapsed_us: u64, wall_ms: u64) {
         self.now = Time { monotonic_us: self.now.monotonic_us + elapsed_us, wall_ms };
+        self.deadline_clock.record_own_time(self.now);
     }
 
     pub fn set_slow(&mut self, is_slow: bool) {
@@ -463,6 +467,7 @@ impl NodeContext {
             (self.config.settings.clock_settling_ms, self.capacity.get_fullness());
         let replica_count = route.map(|route| route.nodes.len());
         self.wall_clock.handle_tick(&self.links, self.now, replica_count, settling_ms, fullness);
+        self.update_deadline_clock();
         let time = self.wall_clock.take_stamp_time(self.now.monotonic_us);
         self.update_stamp_history(|history| history.advance_time(time?));
         if let Some(time) = time {
@@ -480,6 +485,46 @@ impl NodeContext {
                 }
             });
         }
+    }
+
+    fn update_deadline_clock(&mut self) {
+        let (now_us, route) = (self.now.monotonic_us, self.directory.get_configuration_route());
+        let members = route.map_or(&[][..], |route| &route.nodes);
+        let (mut nodes, mut round_trip_us) = (Vec::new(), 0);
+        for (node, peer) in self.links.iter_clock_peers() {
+            nodes.push(node);
+            let usual_us = peer.get_round_trip_us().filter(|_| !peer.is_suspected());
+            round_trip_us = round_trip_us.max(usual_us.unwrap_or(0));
+            if let Some(reading) = peer.find_gossip_reading(now_us) {
+                self.deadline_clock.record_gossip(node, reading, now_us);
+            }
+        }
+        let replica_count = route.map_or(MAX_REPLICA_COUNT, |route| route.nodes.len());
+        let supports_probes = self.get_cluster_version() >= ClusterVersion::V6;
+        if supports_probes {
+            let others = self.overlay.get_deadline_clock_sources();
+            // The overlay is empty while the node list lacks this node.
+            nodes.extend(if others.is_empty() { members } else { others });
+        }
+        nodes.retain(|&node| node != self.get_own_id() && !self.is_lost(node));
+        nodes.sort_unstable();
+        nodes.dedup();
+        let min_quorum_size = replica_count.min(nodes.len() + 1) / 2 + 1;
+        let settling_ms = self.config.settings.clock_settling_ms;
+        let sources =
+            ClockSources { nodes, supports_probes, min_quorum_size, round_trip_us, settling_ms };
+        self.deadline_clock.record_own_time(self.now);
+        self.deadline_clock.set_sources(sources, now_us);
+    }
+
+    /// Adds the probes of the [`DeadlineClock`], and the frames of the other clocks, to `frames`.
+    pub fn build_clock_frames(&mut self, frames: &mut Vec<OutgoingFrame>) {
+        let (cluster_id, now_us) = (self.metadata.cluster_id, self.now.monotonic_us);
+        for &node in self.deadline_clock.take_probes(now_us) {
+            let probe = FrameKind::TimeProbe { boot: self.boot, sent_at_us: now_us };
+            self.links.send_time_frame(node, probe);
+        }
+        self.links.build_clock_frames(cluster_id, now_us, frames);
     }
 
     fn find_history_gap(&self, now_s: u32) -> HistoryGap {
@@ -558,7 +603,29 @@ impl NodeContext {
     }
 
     pub fn handle_clock_frame(&mut self, sender: NodeId, kind: FrameKind) {
-        self.links.handle_clock_frame(sender, kind, &self.config.info, self.now.monotonic_us);
+        let Time { monotonic_us: now_us, wall_ms } = self.now;
+        match kind {
+            FrameKind::TimeProbe { boot: prober_boot, sent_at_us: probed_at_us } => {
+                // Any node can be asked for the remaining time of the prober's keys.
+                self.deadline_clock.request_time(now_us);
+                let (boot, monotonic_us) = (self.boot, now_us);
+                let reading = FrameKind::TimeReading {
+                    prober_boot,
+                    probed_at_us,
+                    boot,
+                    monotonic_us,
+                    wall_ms,
+                };
+                self.links.send_time_frame(sender, reading);
+            }
+            FrameKind::TimeReading { prober_boot, probed_at_us, boot, monotonic_us, wall_ms } => {
+                if prober_boot == self.boot && probed_at_us <= now_us {
+                    let time = Time { monotonic_us, wall_ms };
+                    self.deadline_clock.record_answer((sender, boot), probed_at_us, time, now_us);
+                }
+            }
+            kind => self.links.handle_clock_frame(sender, kind, &self.config.info, now_us),
+        }
     }
 
     /// Takes the total of this node's replicas. Returns whether that has changed the fullness.

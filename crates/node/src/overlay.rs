@@ -20,6 +20,9 @@ pub(crate) const MAX_HOP_COUNT: u8 = 4;
 /// A cluster of at most this many rows is a full mesh.
 const MAX_FULL_MESH_ROW_COUNT: usize = 3;
 
+/// The count of the clocks that represent a grid, with the own one.
+const CLOCK_SAMPLE_SIZE: usize = 15;
+
 /// The position of a node.
 #[derive(Clone, Copy, Debug)]
 struct Slot {
@@ -42,6 +45,8 @@ struct Grid {
     width: usize,
     slots: FxHashMap<NodeId, Slot>,
     regions: Vec<Vec<NodeId>>,
+    /// Other nodes of all regions, in proportion to their sizes.
+    clock_sample: Vec<NodeId>,
 }
 
 impl Overlay {
@@ -121,6 +126,12 @@ impl Overlay {
         nodes
     }
 
+    /// Returns the nodes whose clocks decide on deadlines, besides the range peers: all nodes of a full mesh, or a sample
+    /// of a grid. Most neighbors in a grid are in one region, whose clocks can be wrong together.
+    pub fn get_deadline_clock_sources(&self) -> &[NodeId] {
+        self.grid.as_ref().map_or(&self.neighbors, |grid| &grid.clock_sample)
+    }
+
     /// Runs at each tick. A failed neighbor gets no messages, so only heartbeats can show that it has returned.
     pub fn monitor_failed_neighbors(&self, links: &mut Links, now_us: u64) {
         for &node in &self.neighbors {
@@ -141,7 +152,14 @@ impl Grid {
         }
         let own_slot = slots[&own_id];
         let square_width = (regions[own_slot.region_index].len() - 1).isqrt() + 1;
-        Self { own_slot, width: square_width.max(min_width), slots, regions }
+        let nodes = regions.concat();
+        let own_index = nodes.iter().position(|&node| node == own_id).expect("it has a slot");
+        // The added 1 connects all nodes, also if the sample's size divides their count.
+        let distances =
+            (1..CLOCK_SAMPLE_SIZE).map(|rank| rank * nodes.len() / CLOCK_SAMPLE_SIZE + 1);
+        let clock_sample =
+            distances.map(|distance| nodes[(own_index + distance) % nodes.len()]).collect();
+        Self { own_slot, width: square_width.max(min_width), slots, regions, clock_sample }
     }
 
     fn list_neighbors(&self) -> Vec<NodeId> {

@@ -4,7 +4,7 @@
 //! forwarded: a read that another replica has confirmed says nothing about the state of this one.
 
 use epochkv_consensus::{Epoch, RangeId};
-use epochkv_kv::Store;
+use epochkv_kv::{MeasuredEnds, Store};
 use serde::Deserializer;
 
 /// The request for a [`RangeCopy`].
@@ -25,6 +25,8 @@ pub struct RangeCopy {
     pub store: Store,
     /// The expiry horizon of `store`.
     pub horizon_s: u32,
+    /// The ends of the durations that outlast their deadlines in `store`.
+    pub measured_ends: MeasuredEnds,
 }
 
 impl PartialEq for RangeCopy {

@@ -90,6 +90,14 @@ impl Queue {
     }
 }
 
+/// Returns the monotonic time plus `offset_ms`, unless that is [`NO_OFFSET`].
+fn find_time_ms(offset_ms: &AtomicI64) -> Option<u64> {
+    let offset_ms = offset_ms.load(Ordering::Relaxed);
+    (offset_ms != NO_OFFSET).then(|| {
+        (epochkv_platform::clock::get_monotonic_us() / 1000).saturating_add_signed(offset_ms)
+    })
+}
+
 struct HandleState {
     queue: Mutex<Queue>,
     /// The core thread waits on one of these two.
@@ -104,6 +112,8 @@ struct HandleState {
     cluster_id: Arc<OnceLock<u64>>,
     /// [`Node::get_request_id_offset_ms`], or [`NO_OFFSET`].
     request_id_offset_ms: AtomicI64,
+    /// [`Node::get_deadline_offset_ms`], or [`NO_OFFSET`].
+    deadline_offset_ms: AtomicI64,
     cluster_version: AtomicU8,
     memory_budget: MemoryBudget,
     watch_queue: WatchQueue,
@@ -131,6 +141,7 @@ impl NodeHandle {
             stall_report: Notify::new(),
             cluster_id: Arc::default(),
             request_id_offset_ms: AtomicI64::new(NO_OFFSET),
+            deadline_offset_ms: AtomicI64::new(NO_OFFSET),
             cluster_version: AtomicU8::new(ClusterVersion::V1.0),
             memory_budget: MemoryBudget::new(buffer_bytes),
             watch_queue: WatchQueue::default(),
@@ -283,6 +294,10 @@ impl NodeHandle {
         self.0.request_id_offset_ms.store(offset_ms.unwrap_or(NO_OFFSET), Ordering::Relaxed);
     }
 
+    pub(super) fn set_deadline_offset(&self, offset_ms: Option<i64>) {
+        self.0.deadline_offset_ms.store(offset_ms.unwrap_or(NO_OFFSET), Ordering::Relaxed);
+    }
+
     /// For the core thread: publishes the cluster version.
     pub fn set_cluster_version(&self, version: ClusterVersion) {
         self.0.cluster_version.store(version.0, Ordering::Relaxed);
@@ -300,10 +315,13 @@ impl NodeHandle {
 
     /// Returns the Unix time for a new request ID that the cluster accepts, once the node knows it.
     pub fn find_request_id_time_ms(&self) -> Option<u64> {
-        let offset_ms = self.0.request_id_offset_ms.load(Ordering::Relaxed);
-        (offset_ms != NO_OFFSET).then(|| {
-            (epochkv_platform::clock::get_monotonic_us() / 1000).saturating_add_signed(offset_ms)
-        })
+        find_time_ms(&self.0.request_id_offset_ms)
+    }
+
+    /// Returns the Unix time at which a new duration starts, and from which a reply counts the remaining time. It is this
+    /// machine's time until the node knows the cluster's.
+    pub fn get_deadline_time_ms(&self) -> u64 {
+        find_time_ms(&self.0.deadline_offset_ms).unwrap_or_else(epochkv_client::get_unix_ms)
     }
 
     /// Like [`Self::find_request_id_time_ms`], with this machine's time until then.

@@ -1,6 +1,7 @@
 //! Checks that no request, timeout or failure adds a link.
 //!
-//! The first frame between two nodes opens their link, and its sender must have a reason in the placement.
+//! The first frame between two nodes opens their link, and its sender must have a reason in the placement. The
+//! probes of the clocks go to a fixed sample of the nodes, and give no other frame a reason.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,9 +48,10 @@ impl Simulation {
             *change = (version, now_us);
         }
         let is_settled = now_us >= change.1 + MAX_FRAME_DELAY_US;
-        for &OutgoingFrame { node: receiver, .. } in frames {
-            if dials.links.insert((sender, receiver)) {
-                dials.links.insert((receiver, sender));
+        for frame in frames {
+            let receiver = frame.node;
+            if !dials.links.contains(&(sender, receiver)) && !node.is_clock_sample_frame(frame) {
+                dials.links.extend([(sender, receiver), (receiver, sender)]);
                 let is_move_target = |range| {
                     dials.move_targets.contains(&(range, receiver))
                         && node.list_awaited_move_targets(range).contains(&receiver)

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use epochkv_api::{KeyInterval, KeySet};
 use epochkv_client::get_unix_ms;
-use epochkv_kv::{BackupItem, RemovedIdSet, SalvagedQueues, merge_items};
+use epochkv_kv::{BackupItem, MeasuredEnds, RemovedIdSet, SalvagedQueues, merge_items};
 use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRange, run_salvage};
 use epochkv_storage::OsFileSystem;
 
@@ -117,6 +117,10 @@ pub fn salvage_backup(
             SalvageStep::Planned(surveys, plan) => {
                 files.drain(..).try_for_each(|(entry, _)| remove_file(output_directory, &entry))?;
                 queues = SalvagedQueues::default();
+                // Any one directory may be that of a suspended machine, whose measurements end early.
+                surveys
+                    .iter()
+                    .for_each(|survey| queues.measured_ends.insert_ends(&survey.measured_ends));
                 cluster_id = get_cluster_id(data_directories, surveys)?;
                 damages = list_damages(data_directories, surveys);
                 missing_keys = plan.get_missing_keys().to_vec();
@@ -126,7 +130,13 @@ pub fn salvage_backup(
                     for keys in &range.description.intervals {
                         queues.add_store(&range.store, keys);
                         let file_number = files.len() as u64 + 1;
-                        let entry = write_range_file(&range, keys, output_directory, file_number)?;
+                        let entry = write_range_file(
+                            &range,
+                            keys,
+                            &queues.measured_ends,
+                            output_directory,
+                            file_number,
+                        )?;
                         let interval = SalvagedInterval {
                             keys: keys.clone(),
                             data_directory: data_directories[source_index].clone(),
@@ -220,6 +230,7 @@ fn add_lost_requests(entry: &mut RangeEntry, keys: &KeyInterval) {
 fn write_range_file(
     SalvagedRange { description, store, .. }: &SalvagedRange,
     keys: &KeyInterval,
+    measured_ends: &MeasuredEnds,
     directory: &Path,
     file_number: u64,
 ) -> Result<RangeEntry> {
@@ -237,7 +248,8 @@ fn write_range_file(
         add_lost_requests(&mut entry, keys);
     }
     let mut writer = RangeWriter::create(directory, entry)?;
-    let mut items = store.iter_backup_items().filter(|item| keys.contains(&item.key)).peekable();
+    let items = store.iter_backup_items().filter(|item| keys.contains(&item.key));
+    let mut items = items.map(|item| measured_ends.correct_item(item)).peekable();
     while items.peek().is_some() {
         writer.write_items(items.by_ref().take(WRITE_ITEM_COUNT))?;
     }

@@ -35,12 +35,37 @@ pub fn read_export(runner: &Runner, options: &str) -> String {
     runner.run_line(format!("export {options}"), 0).get_text().into()
 }
 
+/// Asserts that the CSV export of a backup equals `expected`, that of its source. A deadline may be later by the time that
+/// its write took to the copied replica, which is less than the timeout of the command.
+#[track_caller]
+pub fn assert_backup_export(actual: &str, expected: &str) {
+    fn split_deadline(line: &str) -> (&str, u64) {
+        match line.rsplit_once(':') {
+            Some((start, unix_ms)) if start.ends_with(",hold") || start.ends_with(",expires") => {
+                (start, unix_ms.parse().unwrap())
+            }
+            _ => (line, 0),
+        }
+    }
+    assert_eq!(actual.lines().count(), expected.lines().count());
+    for (actual, expected) in
+        actual.lines().map(split_deadline).zip(expected.lines().map(split_deadline))
+    {
+        assert_eq!(actual.0, expected.0);
+        assert!(
+            (expected.1..expected.1 + 10_000).contains(&actual.1),
+            "{actual:?}, expected {expected:?}"
+        );
+    }
+}
+
 /// Restores the backup `name` of `source` into a new cluster, whose export must then be `expected`.
 pub async fn check_restore(source: &Runner, name: &str, expected: &str) -> Runner {
-    assert!(read_export(source, &format!("--from-backup {name}")) == expected);
+    let backup_export = read_export(source, &format!("--from-backup {name}"));
+    assert_backup_export(&backup_export, expected);
     let target = Runner::start(1).await;
     target.run_line(format!("restore {}", source.get_path(name).display()), 0);
-    assert!(read_export(&target, "") == expected);
+    assert!(read_export(&target, "") == backup_export);
     target
 }
 
@@ -83,8 +108,8 @@ async fn chain_has_only_changes_and_restores_deletions_requests_and_lifetimes_ac
     source.run_line("fault kill 1", 0);
     source.run_line("backup second --base first --timeout 1m", 0);
 
-    assert!(read_export(&source, "--from-backup full") == full_export);
-    assert!(read_export(&source, "--from-backup first") == first_export);
+    assert_backup_export(&read_export(&source, "--from-backup full"), &full_export);
+    assert_backup_export(&read_export(&source, "--from-backup first"), &first_export);
     let prefix = "--prefix cap/0025";
     assert_eq!(
         read_export(&source, &format!("--from-backup second {prefix}")).lines().count(),

@@ -254,7 +254,8 @@ async fn holds_and_deadlines_are_restored_and_expire_only_after_the_restore() {
         records.keys().eq(["session/long"]) && target.run_line("get leg", 0).get_text() == "9"
     })
     .await;
-    assert_eq!(target.run_line("export", 0).get_text(), source.run_line("export", 0).get_text());
+    let exports = [&target, &source].map(|runner| runner.run_line("export", 0));
+    super::backup_chains::assert_backup_export(exports[0].get_text(), exports[1].get_text());
     let line = "hold confirm hold/ended ended";
     assert_eq!(target.run_line(line, 1).stderr, source.run_line(line, 1).stderr);
     target.run_line("hold release hold/long long", 0);

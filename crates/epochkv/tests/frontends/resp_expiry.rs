@@ -164,7 +164,7 @@ async fn remaining_time_stays_within_the_granted_one_through_a_failover_at_the_e
         if remaining_ms == -2 {
             break;
         }
-        assert!((0..=TTL_MS).contains(&remaining_ms), "remaining_ms {remaining_ms}");
+        assert!((1..=TTL_MS).contains(&remaining_ms), "remaining_ms {remaining_ms}");
         assert!(start.elapsed() < crate::common::TIMEOUT, "the key has not expired");
         if remaining_ms < 500 && !std::mem::replace(&mut is_killed, true) {
             cluster.kill_nodes(&[NodeId(1)]).await.unwrap();
@@ -172,4 +172,49 @@ async fn remaining_time_stays_within_the_granted_one_through_a_failover_at_the_e
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     assert!(is_killed && start.elapsed() >= Duration::from_millis(TTL_MS as u64));
+}
+
+/// Each call can postpone the deadline by the time from the script's run to its commit, so the best one counts.
+#[tokio::test(flavor = "multi_thread")]
+async fn script_that_stores_the_remaining_time_keeps_the_deadline() {
+    const SCRIPT: &str = "local deadline = redis.call('PEXPIRETIME', KEYS[1]) \
+        redis.call('PEXPIRE', KEYS[1], redis.call('PTTL', KEYS[1])) return deadline";
+    let cluster = TestCluster::start(create_options(3, &[])).await;
+    let nodes = cluster.load_cluster_file().unwrap().nodes;
+    let links = [(0, 1), (0, 2), (1, 2)]
+        .map(|(first, second)| (&*nodes[first].region, &*nodes[second].region, 200.0));
+    cluster.set_delays(&links).await.unwrap();
+    let mut client = connect_node(&cluster, NodeId(1));
+    // The node's estimate of the round trips must have followed the delay.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    execute_until_answered(&mut client, "SET a 1 EX 1000");
+    let mut read_deadline_ms = || -> i64 {
+        execute_until_answered(&mut client, &format!("EVAL \"{SCRIPT}\" 1 a"))[1..].parse().unwrap()
+    };
+    let mut previous_ms = read_deadline_ms();
+    wait_until("a call has moved the deadline by under 30 ms", || {
+        let deadline_ms = read_deadline_ms();
+        (deadline_ms - std::mem::replace(&mut previous_ms, deadline_ms)).abs() < 30
+    });
+}
+
+/// A call that found the overdue key would store it again before its deletion. The window must still end.
+#[test]
+fn script_that_stores_the_remaining_time_lets_the_key_expire() {
+    const SCRIPT: &str = "local ttl_ms = redis.call('PTTL', KEYS[1]) \
+        if ttl_ms > 0 then redis.call('SET', KEYS[1], 1, 'PX', ttl_ms) end return ttl_ms";
+    let node = TestNode::start("");
+    let mut client = node.connect_resp();
+    let (command, start) = (format!("EVAL \"{SCRIPT}\" 1 a"), Instant::now());
+    // A window in which the key has expired before the second call shows nothing.
+    loop {
+        client.assert_replies(&[("SET a 1 PX 100", "+OK")]);
+        let replies = std::iter::repeat_with(|| client.execute_inline(&command));
+        let replies = Vec::from_iter(replies.take_while(|reply| reply != ":-2").take(2_000));
+        let last_count = replies.iter().filter(|&reply| reply == ":1" || reply == ":0").count();
+        assert!(last_count < 100, "{last_count} calls have found an overdue key");
+        if replies.len() > 1 || start.elapsed() > crate::common::TIMEOUT {
+            break;
+        }
+    }
 }

@@ -129,8 +129,9 @@ fn set_deadline(value: &[u8], deadline: Option<Deadline>) -> Content<'_> {
     }
 }
 
-fn hash_hold_id(hold_id: &Bytes) -> u64 {
-    xxh3_64(&normalize_request_id(hold_id))
+/// Returns the hash that identifies the hold with `hold_id`.
+pub fn hash_hold_id(hold_id: &[u8]) -> u64 {
+    xxh3_64(&normalize_request_id(&Bytes::copy_from_slice(hold_id)))
 }
 
 fn end_hold(hold_id: &Bytes, end: HoldEnd) -> Content<'static> {

@@ -133,7 +133,7 @@ impl Hold {
         Some((postcard::from_bytes(state.value.as_deref()?).ok()?, deadline))
     }
 
-    pub(super) fn find_encoded_id(value: &[u8]) -> Option<&[u8]> {
+    pub(crate) fn find_encoded_id(value: &[u8]) -> Option<&[u8]> {
         Some(postcard::take_from_bytes(value).ok()?.0)
     }
 

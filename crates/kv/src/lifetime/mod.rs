@@ -5,13 +5,16 @@
 
 mod evaluation;
 mod hold;
+mod measured_ends;
 mod operation;
 mod receipt;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use evaluation::evaluate_lifetime_operation;
+pub use evaluation::hash_hold_id;
 pub use hold::{Hold, HoldAction, HoldLeg, HoldRequest, HoldResult, MAX_HOLD_LEG_COUNT};
+pub use measured_ends::{MeasuredDeadlines, MeasuredEnds, MeasurementSummary};
 pub use operation::{ExpiryCondition, LifetimeOperation};
 pub use receipt::ReceiptKind;
 
@@ -30,9 +33,10 @@ pub struct Deadline {
 }
 
 impl Deadline {
-    /// Returns the remaining time at the Unix time `now_ms`. It is never above `ttl_ms`, and 0 for an overdue key.
+    /// Returns the remaining time at the Unix time `now_ms`. It is never above `ttl_ms`. An overdue key has 1, because
+    /// clients take 0 for a key that the next command will not find.
     pub fn get_remaining_ms(self, now_ms: u64) -> u64 {
-        self.unix_ms.saturating_sub(now_ms).min(self.ttl_ms)
+        self.unix_ms.saturating_sub(now_ms).min(self.ttl_ms).max(1)
     }
 }
 
@@ -116,7 +120,7 @@ impl WriteResult {
 pub struct TimeBounds {
     /// A deadline up to this time has passed.
     pub earliest_ms: u64,
-    /// A duration starts at this time.
+    /// A duration starts at this time, and a reply counts the remaining time from it.
     pub latest_ms: u64,
 }
 

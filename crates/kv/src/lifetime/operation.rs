@@ -148,6 +148,19 @@ impl Operation {
         )
     }
 
+    /// Returns whether the result depends on how the end of a new duration compares with the key's deadline.
+    pub fn compares_duration(&self) -> bool {
+        use ExpiryCondition::{Earlier, HasDeadlineAndEarlier, Later};
+        matches!(
+            self.find_lifetime_operation(),
+            Some(LifetimeOperation::SetExpiry {
+                expiry: Expiry::Relative(_),
+                condition: Later | Earlier | HasDeadlineAndEarlier,
+                ..
+            })
+        )
+    }
+
     /// Returns the relative or absolute deadline, which needs [`Expiry::assign_time`].
     #[inline]
     pub fn find_timed_expiry_mut(&mut self) -> Option<&mut Expiry> {

@@ -19,9 +19,9 @@ use crate::codec::{Reader, Scratch, Writer, select_flag};
 use crate::records::RequestRecord;
 use crate::request_id::{EncodedId, NO_EXPIRY};
 use crate::{
-    Command, CommandTime, Condition, Deadline, Expiry, IdFingerprint, LifetimeOperation,
-    MAX_KEY_SIZE, Operation, ReadResult, RemovalStep, Reservation, RestoredRecord, Settle,
-    WriteStatus,
+    Command, CommandTime, Condition, Deadline, Expiry, ExpiryCondition, IdFingerprint,
+    LifetimeOperation, MAX_KEY_SIZE, Operation, ReadResult, RemovalStep, Reservation,
+    RestoredRecord, Settle, WriteStatus,
 };
 use condition_digest::ConditionDigest;
 pub use condition_digest::encode_command_with_digest;
@@ -240,9 +240,20 @@ pub fn find_encoded_expiry_s(payload: &[u8]) -> Option<u32> {
     (expiry_s != NO_EXPIRY).then_some(expiry_s)
 }
 
-/// Calls `visit` for each deadline in `payload` that was given as a duration, with the ID of the hold that it extends.
+/// A duration in a command, which the replicas measure.
+#[derive(Clone, Copy, Debug)]
+pub struct CommandDuration<'a> {
+    /// The command's deadline. An absolute one has no `ttl_ms`.
+    pub deadline: Deadline,
+    /// The ID of the hold that the command creates or extends.
+    pub hold_id: Option<&'a [u8]>,
+    /// Whether the command requires a later deadline than the key has, and so must not end the key's duration earlier.
+    pub is_postponement: bool,
+}
+
+/// Calls `visit` for each deadline in `payload` that was given as a duration, or that postpones one.
 #[inline]
-pub fn visit_encoded_durations(payload: &[u8], mut visit: impl FnMut(Deadline, Option<&[u8]>)) {
+pub fn visit_encoded_durations(payload: &[u8], mut visit: impl FnMut(CommandDuration)) {
     let mut reader = Reader(payload);
     let tag = (reader.read_sized())
         .and_then(|_| EncodedId::read(&mut reader))
@@ -255,17 +266,27 @@ pub fn visit_encoded_durations(payload: &[u8], mut visit: impl FnMut(Deadline, O
     };
     for change in view.list_changes() {
         let Change::Lifetime(operation) = change else { continue };
-        match &**operation {
-            LifetimeOperation::ExtendHold { hold_id, expiry: Expiry::Relative(deadline) } => {
-                visit(*deadline, Some(hold_id))
+        let (deadline, hold_id, is_postponement) = match **operation {
+            LifetimeOperation::ExtendHold { ref hold_id, expiry: Expiry::Relative(deadline) } => {
+                (deadline, Some(&hold_id[..]), false)
             }
-            LifetimeOperation::Put { expiry: Expiry::Relative(deadline), .. }
-            | LifetimeOperation::SetExpiry { expiry: Expiry::Relative(deadline), .. }
-            | LifetimeOperation::CreateHold { expiry: Expiry::Relative(deadline), .. } => {
-                visit(*deadline, None)
+            LifetimeOperation::CreateHold { ref value, expiry: Expiry::Relative(deadline) } => {
+                (deadline, crate::Hold::find_encoded_id(value), false)
             }
-            _ => {}
-        }
+            LifetimeOperation::SetExpiry {
+                expiry: Expiry::Relative(deadline), condition, ..
+            } => (deadline, None, condition == ExpiryCondition::Later),
+            LifetimeOperation::SetExpiry {
+                expiry: Expiry::Absolute(deadline),
+                condition: ExpiryCondition::Later,
+                ..
+            } => (Deadline { ttl_ms: 0, ..deadline }, None, true),
+            LifetimeOperation::Put { expiry: Expiry::Relative(deadline), .. } => {
+                (deadline, None, false)
+            }
+            _ => continue,
+        };
+        visit(CommandDuration { deadline, hold_id, is_postponement });
     }
 }
 

@@ -117,7 +117,7 @@ impl JointEvaluator {
         }
     }
 
-    pub fn into_effects(self) -> super::QueueEffects {
-        super::QueueEffects(self.effects)
+    pub fn into_effects(self) -> Store {
+        self.effects
     }
 }

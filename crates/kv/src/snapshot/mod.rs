@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 
 use self::evaluation::{JointEvaluator, QueuedPart};
 pub use self::salvage::SalvagedQueues;
-use crate::{Attempt, AttemptOutcome, BackupItem, KeyQueue, Store, TransactionProgress};
+use crate::{
+    Attempt, AttemptOutcome, BackupItem, KeyQueue, MeasuredEnds, Store, TransactionProgress,
+};
 
 /// What one read of a snapshot asks of a range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,16 +58,19 @@ pub struct QueueCopy {
     pub queues: Vec<(Bytes, KeyQueue)>,
     /// Each later change of a record has at least this stamp.
     pub next_since_s: u32,
+    /// The ends of the durations on the keys of `queues`.
+    #[serde(deserialize_with = "MeasuredEnds::decode_if_present")]
+    pub measured_ends: MeasuredEnds,
 }
 
 /// The key records and request records that the evaluated entries of queues write. They replace those of the copies.
 #[derive(Clone, Debug, Default)]
-pub struct QueueEffects(pub(crate) Store);
+pub struct QueueEffects(pub(crate) Store, pub(crate) MeasuredEnds);
 
 impl QueueEffects {
     /// Iterates over the records.
     pub fn iter_backup_items(&self) -> impl Iterator<Item = BackupItem> + '_ {
-        self.0.iter_backup_items()
+        self.0.iter_backup_items().map(|item| self.1.correct_item(item))
     }
 }
 
@@ -116,6 +121,8 @@ impl SnapshotResolver {
                 .filter_map(|(_, copy)| copy.progress.drained_timestamp)
                 .max(),
         };
+        let mut measured_ends = MeasuredEnds::default();
+        copies.iter().for_each(|(_, copy)| measured_ends.insert_ends(&copy.measured_ends));
         let (mut evaluator, parts) =
             JointEvaluator::new(copies.into_iter().flat_map(|(_, copy)| copy.queues));
         for parts in parts.chunk_by(|first, second| first.attempt == second.attempt) {
@@ -123,7 +130,7 @@ impl SnapshotResolver {
                 evaluator.pass_attempt(parts, outcome);
             }
         }
-        Ok(evaluator.into_effects())
+        Ok(QueueEffects(evaluator.into_effects(), measured_ends))
     }
 }
 

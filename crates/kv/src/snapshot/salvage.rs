@@ -7,13 +7,15 @@ use epochkv_types::{KeyInterval, KeySet};
 
 use super::QueueEffects;
 use super::evaluation::JointEvaluator;
-use crate::{Attempt, AttemptOutcome, KeyQueue, RetainedOutcome, Store};
+use crate::{Attempt, AttemptOutcome, KeyQueue, MeasuredEnds, RetainedOutcome, Store};
 
 /// The queues and the retained outcomes of the salvaged ranges.
 #[derive(Debug, Default)]
 pub struct SalvagedQueues {
     queues: Vec<(Bytes, KeyQueue)>,
     retained: BTreeMap<Attempt, (Bytes, RetainedOutcome)>,
+    /// The ends of the durations that the directories have measured.
+    pub measured_ends: MeasuredEnds,
 }
 
 impl SalvagedQueues {
@@ -57,6 +59,6 @@ impl SalvagedQueues {
             }
         }
         dependent_keys.retain(|key| !incomplete_keys.contains(key));
-        (evaluator.into_effects(), dependent_keys)
+        (QueueEffects(evaluator.into_effects(), self.measured_ends), dependent_keys)
     }
 }

@@ -80,13 +80,14 @@ impl Store {
             progress: self.progress,
             queues: queued_keys.map(|key| (key.clone(), self.copy_queue(&key))).collect(),
             next_since_s: self.requests.get_floor_s(),
+            measured_ends: Default::default(),
         }
     }
 
     /// Replaces the queues by what `effects` has for `keys`. The result is only fit for a backup.
     pub fn apply_queue_effects(
         &mut self,
-        QueueEffects(effects): &QueueEffects,
+        QueueEffects(effects, _): &QueueEffects,
         keys: &KeyInterval,
     ) {
         (self.queues, self.retained) = Default::default();

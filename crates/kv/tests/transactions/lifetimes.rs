@@ -310,7 +310,7 @@ fn retry_with_another_computed_deadline_is_a_duplicate() {
         assert_eq!(execute_operation(&mut store, KEY, "id", create_put(other)).status, IdMismatch);
         let result = execute_operation(&mut store, KEY, "read", GetLifetime.into());
         let deadline = result.decode_lifetime().and_then(Lifetime::find_deadline).unwrap();
-        assert_eq!([0, 1400, 1600].map(|now_ms| deadline.get_remaining_ms(now_ms)), [500, 100, 0]);
+        assert_eq!([0, 1400, 1600].map(|now_ms| deadline.get_remaining_ms(now_ms)), [500, 100, 1]);
     }
 }
 

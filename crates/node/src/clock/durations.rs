@@ -7,14 +7,20 @@
 //!
 //! A restart before that comparison loses the monotonic time. The node then answers with its estimate of the Unix time at the
 //! start, which is wrong only if its own machine was suspended. A majority includes another member. That argument needs
-//! independent clocks, so copies do not get the estimate: for them the duration restarts with the boot.
+//! independent clocks, so copies do not get the estimate: for them the duration restarts with the boot, until a majority's
+//! answers have replaced it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
 
 use bytes::Bytes;
-use epochkv_kv::Deadline;
+use epochkv_consensus::KeyInterval;
+use epochkv_kv::{
+    CommandDuration, Deadline, ExpiringKey, MeasuredDeadlines, MeasuredEnds, MeasurementSummary,
+};
+use smallvec::SmallVec;
 
+use super::measurement_summaries::MeasurementSummaries;
 use crate::format::{MeasurementEnd, MeasurementId, MeasurementRecord};
 
 /// The time from a deadline to the earliest start of its expiry. A measurement that ends within it can be dropped.
@@ -42,6 +48,17 @@ pub(crate) struct ComparisonTime {
     pub read_since_ms: u64,
 }
 
+/// The time at which a measurement starts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StartTime {
+    pub monotonic_ms: u64,
+    pub unix_ms: u64,
+    /// Whether a majority of the clocks agrees on `unix_ms`.
+    pub is_agreed: bool,
+}
+
+type Records = SmallVec<[MeasurementRecord; 1]>;
+
 #[derive(Debug)]
 struct Measurement {
     /// The monotonic time at which the duration has elapsed, if this boot has measured it.
@@ -66,6 +83,7 @@ pub(crate) struct Durations {
     kept_by_excess: BTreeSet<(u64, MeasurementId)>,
     /// The same measurements by the Unix times of their ends.
     kept_by_end: BTreeSet<(u64, MeasurementId)>,
+    summaries: MeasurementSummaries,
     /// The keys whose deadlines may need a correction.
     early_keys: VecDeque<Bytes>,
 }
@@ -94,6 +112,16 @@ impl Measurement {
         }
     }
 
+    /// Returns the Unix time of the end, with `times_ms` as the present monotonic time and Unix time of this boot.
+    fn find_end_unix_ms(&self, times_ms: Option<(u64, u64)>) -> Option<u64> {
+        // A salvage has the estimates of several nodes. A running node has only its own, which may be early.
+        let Some((monotonic_ms, unix_ms)) = times_ms else {
+            return self.estimated_end_ms.or(self.end_unix_ms);
+        };
+        self.end_unix_ms
+            .or(self.end_ms.map(|end_ms| (unix_ms + end_ms).saturating_sub(monotonic_ms)))
+    }
+
     fn create_record(
         &self,
         number: u64,
@@ -105,56 +133,117 @@ impl Measurement {
     }
 }
 
+fn create_summary_record(summary: MeasurementSummary) -> MeasurementRecord {
+    let (id, end) = MeasurementId::encode_summary(summary);
+    MeasurementRecord::Saved { number: 0, id, end, estimated_end_ms: None }
+}
+
 impl Durations {
-    /// Starts to measure the duration of `deadline`, which a command on `key` has. See [`Self::add_measurement`].
+    /// Starts to measure `duration`, which a command on `key` has. See [`Self::add_measurement`].
     pub fn start_measurement(
         &mut self,
         key: &[u8],
-        extended_hold_id: Option<&[u8]>,
-        deadline: Deadline,
-        (monotonic_ms, unix_ms): (u64, Option<u64>),
-    ) -> Option<MeasurementRecord> {
-        let id =
-            MeasurementId::new(Bytes::copy_from_slice(key), extended_hold_id, deadline.unix_ms);
-        self.add_measurement(
-            id,
-            MeasurementEnd::AfterMs(deadline.ttl_ms + 1),
-            (monotonic_ms, unix_ms),
-        )
+        duration: CommandDuration,
+        time: StartTime,
+    ) -> Records {
+        let Deadline { unix_ms, ttl_ms } = duration.deadline;
+        let id = MeasurementId::new(Bytes::copy_from_slice(key), duration.hold_id, unix_ms);
+        // The command is compared with the stored deadline, which may be early.
+        let earlier = Some(&id).filter(|_| duration.is_postponement).into_iter().flat_map(|id| {
+            self.measurements.range(&MeasurementId { deadline_ms: 0, ..id.clone() }..id)
+        });
+        let remaining_ms = earlier
+            .filter_map(|(_, earlier)| {
+                earlier.find_remaining_ms(time.monotonic_ms, Some(time.unix_ms))
+            })
+            .fold(ttl_ms + 1, u64::max);
+        self.add_measurement(id, MeasurementEnd::AfterMs(remaining_ms), time)
     }
 
-    /// Returns the record to log, unless `id` has a measurement already. That one stays.
+    /// Returns the records to log. If `id` has a measurement already, that one stays.
+    ///
+    /// At the memory limit it summarizes the measurements with the smallest excess, which is usually only a write's transit
+    /// time. If none is compared yet, it summarizes the new one by its estimate.
     pub fn add_measurement(
         &mut self,
         id: MeasurementId,
         end: MeasurementEnd,
-        (monotonic_ms, unix_ms): (u64, Option<u64>),
-    ) -> Option<MeasurementRecord> {
-        let estimated_end_ms = match end {
-            MeasurementEnd::AfterMs(remaining_ms) => unix_ms.map(|unix_ms| unix_ms + remaining_ms),
-            MeasurementEnd::AtUnixMs(_) => None,
+        StartTime { monotonic_ms, unix_ms, is_agreed }: StartTime,
+    ) -> Records {
+        let mut records = Records::new();
+        if let Some(summary) = id.decode_summary(end) {
+            records.extend(self.summaries.insert_summary(summary).map(create_summary_record));
+            return records;
+        } else if self.measurements.contains_key(&id) {
+            return records;
+        }
+        let (end_unix_ms, estimated_end_ms) = match end {
+            MeasurementEnd::AfterMs(remaining_ms) => {
+                (unix_ms + remaining_ms, is_agreed.then_some(unix_ms + remaining_ms))
+            }
+            MeasurementEnd::AtUnixMs(end_unix_ms) => (end_unix_ms, None),
         };
+        while self.memory_bytes + id.get_memory_bytes() > MAX_MEMORY_BYTES {
+            let Some((excess_ms, smallest_id)) = self.kept_by_excess.first().cloned() else {
+                let excess_ms = end_unix_ms.saturating_sub(id.deadline_ms);
+                records.extend(self.summarize_measurement(&id, excess_ms, unix_ms));
+                return records;
+            };
+            self.remove_measurement(&smallest_id);
+            records.extend(self.summarize_measurement(&smallest_id, excess_ms, unix_ms));
+        }
         let number = self.last_number + 1;
-        self.insert_measurement(number, &id, end, monotonic_ms)?.estimated_end_ms =
-            estimated_end_ms;
-        Some(MeasurementRecord::Saved { number, id, end, estimated_end_ms })
+        self.insert_measurement(number, &id, end, monotonic_ms).estimated_end_ms = estimated_end_ms;
+        records.push(MeasurementRecord::Saved { number, id, end, estimated_end_ms });
+        records
     }
 
-    /// At the memory limit it replaces the measurements with the smallest excess, which is usually only a write's transit time.
+    fn summarize_measurement(
+        &mut self,
+        id: &MeasurementId,
+        excess_ms: u64,
+        unix_ms: u64,
+    ) -> Option<MeasurementRecord> {
+        let excess_ms = Some(excess_ms).filter(|&excess_ms| excess_ms > EXPIRY_DELAY_MS)?;
+        let summary = self.summaries.add_measurement(id.deadline_ms, excess_ms, unix_ms);
+        summary.map(create_summary_record)
+    }
+
+    /// Replaces the compared measurements of `entry` by `end_unix_ms`, by which those of a majority have ended. Copies and
+    /// backups then get no delay that only this replica has seen. Returns the records to log.
+    pub fn confirm_measurements(
+        &mut self,
+        entry: &ExpiringKey,
+        hold_id: Option<&[u8]>,
+        end_unix_ms: u64,
+    ) -> Records {
+        let mut records = Records::new();
+        for hold_id in [None].into_iter().chain(hold_id.map(Some)) {
+            let id = MeasurementId::new(entry.key.clone(), hold_id, entry.deadline_ms);
+            if self.measurements.get(&id).is_some_and(|found| found.end_unix_ms > Some(end_unix_ms))
+            {
+                let end = MeasurementEnd::AtUnixMs(end_unix_ms);
+                self.remove_measurement(&id);
+                self.insert_measurement(0, &id, end, 0);
+                records.push(MeasurementRecord::Saved {
+                    number: 0,
+                    id,
+                    end,
+                    estimated_end_ms: None,
+                });
+            }
+        }
+        records
+    }
+
+    /// Inserts a measurement for `id`, which has none.
     fn insert_measurement(
         &mut self,
         number: u64,
         id: &MeasurementId,
         end: MeasurementEnd,
         monotonic_ms: u64,
-    ) -> Option<&mut Measurement> {
-        if self.measurements.contains_key(id) {
-            return None;
-        }
-        while self.memory_bytes + id.get_memory_bytes() > MAX_MEMORY_BYTES {
-            let (_, smallest_id) = self.kept_by_excess.first()?.clone();
-            self.remove_measurement(&smallest_id);
-        }
+    ) -> &mut Measurement {
         self.memory_bytes += id.get_memory_bytes();
         self.last_number = self.last_number.max(number);
         let (end_ms, end_unix_ms) = match end {
@@ -169,7 +258,7 @@ impl Durations {
         };
         let measurement =
             Measurement { end_ms, end_unix_ms, estimated_end_ms: None, is_replayed: false };
-        Some(self.measurements.entry(id.clone()).or_insert(measurement))
+        self.measurements.entry(id.clone()).or_insert(measurement)
     }
 
     fn index_kept_measurement(&mut self, id: &MeasurementId, end_unix_ms: u64) {
@@ -186,15 +275,28 @@ impl Durations {
         }
     }
 
-    /// Applies a record of an earlier boot. This one has started by `monotonic_ms`.
-    pub fn replay_record(&mut self, record: MeasurementRecord, monotonic_ms: u64) {
+    /// Applies a record of an earlier boot. This one has started by `monotonic_ms`, at about `unix_ms`.
+    pub fn replay_record(
+        &mut self,
+        record: MeasurementRecord,
+        (monotonic_ms, unix_ms): (u64, u64),
+    ) {
         match record {
             MeasurementRecord::Saved { number, id, end, estimated_end_ms } => {
+                if let Some(summary) = id.decode_summary(end) {
+                    self.summaries.insert_summary(summary);
+                    return;
+                }
                 // A checkpoint repeats a measurement. Any other record supersedes the earlier one of its ID.
                 self.remove_measurement(&id);
-                if let Some(measurement) = self.insert_measurement(number, &id, end, monotonic_ms) {
-                    (measurement.estimated_end_ms, measurement.is_replayed) =
-                        (estimated_end_ms, true);
+                let measurement = self.insert_measurement(number, &id, end, monotonic_ms);
+                (measurement.estimated_end_ms, measurement.is_replayed) = (estimated_end_ms, true);
+                // The log also has the measurements that have ended, or that were summarized.
+                while self.memory_bytes > MAX_MEMORY_BYTES
+                    && let Some((excess_ms, smallest_id)) = self.kept_by_excess.first().cloned()
+                {
+                    self.remove_measurement(&smallest_id);
+                    self.summarize_measurement(&smallest_id, excess_ms, unix_ms);
                 }
             }
             MeasurementRecord::Compared { last_number } => {
@@ -215,9 +317,10 @@ impl Durations {
     pub fn iter_records(&self, monotonic_ms: u64) -> impl Iterator<Item = MeasurementRecord> {
         let kept = self.kept_by_end.iter().map(|(_, id)| (0, id));
         let uncompared = self.uncompared.iter().map(|(&number, (_, id))| (number, id));
-        kept.chain(uncompared).filter_map(move |(number, id)| {
+        let records = kept.chain(uncompared).filter_map(move |(number, id)| {
             Some(self.measurements.get(id)?.create_record(number, id, monotonic_ms))
-        })
+        });
+        self.summaries.iter_summaries().map(create_summary_record).chain(records)
     }
 
     /// Returns about the size of [`Self::iter_records`].
@@ -235,8 +338,45 @@ impl Durations {
         measurements.map(move |(id, measurement)| (id, measurement.get_end(monotonic_ms)))
     }
 
+    /// Iterates over the summaries, as a copy of any range gets them.
+    pub fn iter_summary_ends(&self) -> impl Iterator<Item = (MeasurementId, MeasurementEnd)> {
+        self.summaries.iter_summaries().map(MeasurementId::encode_summary)
+    }
+
+    /// Returns the ends on the keys of `interval` that outlast the delay after their deadlines. `times_ms` has the present
+    /// monotonic time and Unix time, unless the node is not running.
+    pub fn export_ends(
+        &self,
+        interval: &KeyInterval,
+        times_ms: Option<(u64, u64)>,
+    ) -> MeasuredEnds {
+        let mut ends = MeasuredEnds::default();
+        let first_id = MeasurementId { key: interval.start.clone(), ..MeasurementId::default() };
+        let measurements = self.measurements.range(first_id..);
+        for (id, measurement) in measurements.take_while(|(id, _)| interval.contains(&id.key)) {
+            let MeasurementId { ref key, extended_hold_hash, deadline_ms } = *id;
+            if let Some(end_ms) = measurement.find_end_unix_ms(times_ms)
+                && end_ms > deadline_ms + EXPIRY_DELAY_MS
+            {
+                let deadlines = extended_hold_hash
+                    .map_or(MeasuredDeadlines::Key(deadline_ms), |id_hash| {
+                        MeasuredDeadlines::Hold { id_hash, deadline_ms }
+                    });
+                ends.insert_end(key.clone(), deadlines, end_ms);
+            }
+        }
+        self.summaries.iter_summaries().for_each(|summary| ends.insert_summary(summary));
+        ends
+    }
+
+    /// Returns whether some measurement has only a monotonic time.
+    pub fn has_uncompared_measurements(&self) -> bool {
+        !self.uncompared.is_empty()
+    }
+
     pub fn is_comparison_due(&self, monotonic_ms: u64) -> bool {
-        !self.measurements.is_empty() && monotonic_ms >= self.next_comparison_ms
+        !(self.measurements.is_empty() && self.summaries.is_empty())
+            && monotonic_ms >= self.next_comparison_ms
     }
 
     /// Keeps only the measurements that outlast the delay after their deadlines. Returns the records to log.
@@ -281,6 +421,7 @@ impl Durations {
         {
             self.remove_measurement(&id.clone());
         }
+        self.summaries.remove_finished_summaries(passed_unix_ms);
     }
 
     pub fn add_early_key(&mut self, key: Bytes) {
@@ -293,9 +434,9 @@ impl Durations {
         self.early_keys.pop_front()
     }
 
-    /// Returns for how long the measurements on `key` still run, with those of the extensions of the hold `hold_id`. A correction
-    /// or an early extension stores a later deadline than the measured command has, so earlier deadlines count too. A command
-    /// with a later one than `deadline_ms` has not taken effect, as a retry never does.
+    /// Returns for how long the measurement of `deadline_ms` on `key` still runs, with those of the hold `hold_id`. An early
+    /// extension stores a later deadline than its command has, so the hold's earlier deadlines count too. A command with a
+    /// later one than `deadline_ms` has not taken effect, as a retry never does.
     ///
     /// The result is `None` if it depends on `passed_unix_ms`, and that is unknown.
     pub fn find_remaining_ms(
@@ -308,10 +449,15 @@ impl Durations {
         let create_id =
             |hold_id, deadline_ms| MeasurementId::new(key.clone(), hold_id, deadline_ms);
         let mut measurements = [None].into_iter().chain(hold_id.map(Some)).flat_map(|hold_id| {
-            let ids = create_id(hold_id, 0)..=create_id(hold_id, deadline_ms);
+            let first_ms = if hold_id.is_some() { 0 } else { deadline_ms };
+            let ids = create_id(hold_id, first_ms)..=create_id(hold_id, deadline_ms);
             self.measurements.range(ids).map(|(_, measurement)| measurement)
         });
-        measurements.try_fold(0, |longest_ms: u64, measurement| {
+        let summarized_ms = match self.summaries.find_end_ms(deadline_ms) {
+            Some(end_ms) => end_ms.saturating_sub(passed_unix_ms?),
+            None => 0,
+        };
+        measurements.try_fold(summarized_ms, |longest_ms: u64, measurement| {
             Some(longest_ms.max(measurement.find_remaining_ms(monotonic_ms, passed_unix_ms)?))
         })
     }
@@ -319,6 +465,8 @@ impl Durations {
 
 #[cfg(test)]
 mod tests {
+    use epochkv_kv::{BackupItem, Lifetime, ReadResult, RestoredRecord};
+
     use super::*;
 
     const TTL_MS: u64 = 900_000;
@@ -338,9 +486,12 @@ mod tests {
         compare_at(durations, now_ms);
         durations.start_measurement(
             key,
-            None,
-            Deadline { unix_ms, ttl_ms: TTL_MS },
-            (now_ms, Some(now_ms)),
+            CommandDuration {
+                deadline: Deadline { unix_ms, ttl_ms: TTL_MS },
+                hold_id: None,
+                is_postponement: false,
+            },
+            StartTime { monotonic_ms: now_ms, unix_ms: now_ms, is_agreed: true },
         );
         unix_ms
     }
@@ -350,7 +501,7 @@ mod tests {
         now_ms: u64,
     ) -> Durations {
         let mut durations = Durations::default();
-        records.into_iter().for_each(|record| durations.replay_record(record, now_ms));
+        records.into_iter().for_each(|record| durations.replay_record(record, (now_ms, now_ms)));
         durations
     }
 
@@ -369,7 +520,7 @@ mod tests {
         }
         let (start_ms, deadline_ms) = early_deadline.unwrap();
         assert_eq!(
-            durations.find_remaining_ms(&KEY, None, deadline_ms, (start_ms, None)),
+            durations.find_remaining_ms(&KEY, None, deadline_ms, (start_ms, Some(start_ms))),
             Some(TTL_MS + 1)
         );
         assert_eq!(durations.measurements.len(), max_count);
@@ -381,15 +532,79 @@ mod tests {
         assert_eq!(durations.memory_bytes, 0);
     }
 
-    /// The node that corrects a deadline may have an old time too.
+    /// Returns the Unix time at which the measurements of `deadline_ms` on [`KEY`] end.
+    fn get_end_ms(durations: &Durations, deadline_ms: u64) -> u64 {
+        durations.find_remaining_ms(&KEY, None, deadline_ms, (0, Some(0))).unwrap()
+    }
+
+    /// The first burst replaces the compared measurement, and the second one leaves no memory for a new measurement.
     #[test]
-    fn measurement_outlasts_a_correction_that_is_still_early() {
+    fn burst_beyond_the_limit_shortens_no_duration() {
+        for (burst_ms, write_ms) in [(103_000, 100_000), (100_000, 100_001)] {
+            let (mut durations, mut deadline_ms) = (Durations::default(), 0);
+            for now_ms in [burst_ms.min(write_ms), burst_ms.max(write_ms)] {
+                if now_ms == write_ms {
+                    deadline_ms = append_write(&mut durations, &KEY, now_ms, 400);
+                    continue;
+                }
+                for index in 0..=MAX_MEMORY_BYTES / (MEASUREMENT_BYTES + KEY.len()) {
+                    append_write(&mut durations, &(index as u32).to_be_bytes(), now_ms, 0);
+                }
+            }
+            assert!(durations.memory_bytes <= MAX_MEMORY_BYTES);
+            let (mut copy, time) =
+                (Durations::default(), StartTime { monotonic_ms: 0, unix_ms: 0, is_agreed: true });
+            durations
+                .iter_summary_ends()
+                .for_each(|(id, end)| _ = copy.add_measurement(id, end, time));
+            let replayed = replay_records(durations.iter_records(0).take(1), 0);
+            for durations in [durations, copy, replayed] {
+                assert_eq!(get_end_ms(&durations, deadline_ms), write_ms + TTL_MS + 1);
+                assert_eq!(get_end_ms(&durations, deadline_ms + 60_000), 0);
+            }
+        }
+    }
+
+    #[test]
+    fn salvage_gets_the_end_of_a_logged_measurement() {
+        let mut durations = Durations::default();
+        let deadline = Deadline {
+            unix_ms: append_write(&mut durations, &KEY, 100_000, 8_000),
+            ttl_ms: TTL_MS,
+        };
+        let ends = replay_records(durations.iter_records(100_000), 0)
+            .export_ends(&KeyInterval::default(), None);
+        let create_item = |unix_ms| {
+            let lifetime = Lifetime::Expiring(Deadline { unix_ms, ..deadline });
+            let state = ReadResult { value: Some(KEY), version: 1, lifetime };
+            BackupItem { key: KEY, record: RestoredRecord::KeyWithLifetime(state) }
+        };
+        assert_eq!(ends.correct_item(create_item(deadline.unix_ms)), create_item(100_001 + TTL_MS));
+        assert_eq!(
+            ends.correct_item(create_item(deadline.unix_ms + 1)),
+            create_item(deadline.unix_ms + 1)
+        );
+    }
+
+    #[test]
+    fn late_write_delays_no_later_write_of_its_key() {
         let mut durations = Durations::default();
         let deadline_ms = append_write(&mut durations, &KEY, 100_000, 8_000);
+        assert_eq!(get_end_ms(&durations, deadline_ms), 100_001 + TTL_MS);
+        assert_eq!(get_end_ms(&durations, deadline_ms + 3_000), 0);
+    }
+
+    #[test]
+    fn measurement_of_a_hold_outlasts_its_early_extension() {
+        let (mut durations, deadline) =
+            (Durations::default(), Deadline { unix_ms: 5, ttl_ms: TTL_MS });
+        let time = StartTime { monotonic_ms: 0, unix_ms: 0, is_agreed: true };
+        let duration =
+            CommandDuration { deadline, hold_id: Some(b"first"), is_postponement: false };
+        durations.start_measurement(&KEY, duration, time);
         let find_remaining_ms =
-            |deadline_ms| durations.find_remaining_ms(&KEY, None, deadline_ms, (100_000, None));
-        assert_eq!(find_remaining_ms(deadline_ms + 3_000), Some(TTL_MS + 1));
-        assert_eq!(find_remaining_ms(deadline_ms - 1), Some(0));
+            |hold_id| durations.find_remaining_ms(&KEY, Some(hold_id), 6, (0, None));
+        assert_eq!([&b"first"[..], b"second"].map(find_remaining_ms), [Some(TTL_MS + 1), Some(0)]);
     }
 
     #[test]

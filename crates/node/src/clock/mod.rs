@@ -1,9 +1,11 @@
-//! The node's clocks. Each file is a layer of its own: the links own all but the wall clock, which reads the links.
+//! The node's clocks. Each file is a layer of its own: the links own all but those of Unix time, which read the links.
 
 pub(crate) mod bounded_clock;
 pub(crate) mod dated_promises;
+pub(crate) mod deadline_clock;
 pub(crate) mod durations;
 pub(crate) mod expired_times;
+mod measurement_summaries;
 pub(crate) mod protocol_clock;
 pub(crate) mod second_clock;
 pub(crate) mod stamp_history;

@@ -3,21 +3,18 @@
 //! A minority of wrong clocks has no effect. A jump of a majority is followed at once if it goes back, and if it goes
 //! forward only after the clocks have run steadily for the settling time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use epochkv_consensus::{BootId, NodeId};
 
-use epochkv_kv::TimeBounds;
-
 use crate::Time;
+use crate::clock::deadline_clock::MAX_DRIFT_MS;
 use crate::clock::expired_times::ExpiredTimes;
 use crate::clock::stamp_history::StampTime;
 use crate::memory::Fullness;
 use crate::network::Links;
 
-/// The clocks have jumped if their offset from the monotonic clock changes by more than this.
-const MAX_DRIFT_MS: i64 = 15_000;
 /// The time for which the peers' readings from before a step of the clocks can still decide the cluster's time.
 const STALE_READING_MS: u64 = 5_000;
 /// The time after the first [`PeerReference`] within which every running peer with the trusted time gets one.
@@ -25,10 +22,8 @@ const MIN_REFERENCE_DURATION_US: u64 = 2_000_000;
 /// The highest lead of a new ID's time while no time has had a majority. A node accepts an ID that is an hour ahead, and
 /// the record of the ID stays for that much longer.
 const MAX_UNDECIDED_LEAD_MS: i64 = 3_600_000 - MAX_DRIFT_MS;
-/// The count of ticks for which the own clock must be ahead of the readings before it counts as wrong.
-const OWN_LEAD_TICK_COUNT: usize = 50;
 /// The replica count that a node assumes until it knows the cluster's.
-const MAX_REPLICA_COUNT: usize = 5;
+pub(crate) const MAX_REPLICA_COUNT: usize = 5;
 /// A full node waits no longer than this before it follows a jump, which lets it delete expired request records.
 const MAX_FULL_SETTLING_MS: u64 = 60_000;
 
@@ -70,8 +65,6 @@ pub(crate) struct WallClock {
     pub announced_offset_ms: Option<i64>,
     /// The value of `announced_offset_ms` before its last forward step, and the monotonic time of that step in microseconds.
     replaced_offset: Option<(i64, u64)>,
-    /// How far the own clock was ahead of [`Self::find_majority_bound_ms`] at the last ticks with enough readings.
-    own_leads_ms: VecDeque<u64>,
     /// This node's own offset at the last tick.
     own_offset_ms: Option<i64>,
     /// The monotonic time of the last step of the own clock, until the readings of a majority from after it have counted.
@@ -102,20 +95,7 @@ pub(crate) struct WallClock {
     unsettled_times: Option<Range<u32>>,
     /// Whether those follow a forward jump.
     has_jumped_forward: bool,
-    /// A monotonic time after which a majority of the clocks in the agreed offset were read.
-    pub read_since_us: u64,
     pub expired_times: ExpiredTimes,
-}
-
-/// Returns a monotonic time after which a majority of the current readings were taken. The own clock may have been stopped,
-/// so it counts only if it is the only one.
-fn find_majority_reading_time_us(links: &Links, now_us: u64) -> u64 {
-    let peers =
-        links.iter_clock_peers().filter(|(_, peer)| peer.find_wall_offset_ms(now_us).is_some());
-    let mut times_us = Vec::from_iter(peers.map(|(_, peer)| peer.read_since_us));
-    times_us.sort_unstable();
-    let majority_count = times_us.len().div_ceil(2) + 1;
-    times_us.get(times_us.len().saturating_sub(majority_count)).copied().unwrap_or(now_us)
 }
 
 impl WallClock {
@@ -146,17 +126,11 @@ impl WallClock {
         self.resumed_offset_ms = self.detect_own_pause(links, own_offset_ms);
         self.update_cluster_offset(own_offset_ms, now.monotonic_us);
         if self.agreed_offset_ms.is_some() {
-            self.read_since_us = find_majority_reading_time_us(links, now.monotonic_us);
             self.max_reading_delay_us = links
                 .iter_clock_peers()
                 .filter(|(_, peer)| peer.find_wall_offset_ms(now.monotonic_us).is_some())
                 .map(|(_, peer)| peer.get_max_round_trip_us())
                 .fold(0, u64::max);
-            if self.own_leads_ms.len() == OWN_LEAD_TICK_COUNT {
-                self.own_leads_ms.pop_front();
-            }
-            let bound_ms = self.find_majority_bound_ms(now.monotonic_us);
-            self.own_leads_ms.extend(bound_ms.map(|bound_ms| now.wall_ms.saturating_sub(bound_ms)));
         }
     }
 
@@ -410,14 +384,6 @@ impl WallClock {
         Some((now_us / 1000).saturating_add_signed(self.agreed_offset_ms?))
     }
 
-    /// Returns the time that a majority of the current readings has not passed, without their delay as far as the own `wall_ms`
-    /// shows it. With silent nodes, one slow clock can set [`Self::get_agreed_ms`], which would end a duration early.
-    pub fn find_undelayed_ms(&self, wall_ms: u64, now_us: u64) -> Option<u64> {
-        let offset_ms = self.agreed_offset_ms.and(self.upper_offset_ms)?;
-        let upper_ms = (now_us / 1000).saturating_add_signed(offset_ms);
-        Some(upper_ms.max(wall_ms.min(self.find_majority_bound_ms(now_us)?)))
-    }
-
     /// Returns the time of a majority of the clocks, without a forward jump that has not settled.
     pub fn get_trusted_s(&self, now_us: u64) -> Option<u32> {
         self.convert_to_trusted_s(self.agreed_offset_ms?, now_us)
@@ -426,39 +392,6 @@ impl WallClock {
     /// Like [`Self::get_trusted_s`], and has a result also while the peers' readings are outdated.
     pub fn find_last_trusted_s(&self, now_us: u64) -> Option<u32> {
         self.convert_to_trusted_s(self.last_step?.0, now_us)
-    }
-
-    /// Like [`Self::get_trusted_s`], in milliseconds.
-    pub fn get_trusted_ms(&self, now_us: u64) -> Option<u64> {
-        Some(
-            (now_us / 1000)
-                .saturating_add_signed(self.select_trusted_offset_ms(self.agreed_offset_ms?)?),
-        )
-    }
-
-    /// Returns the times from which a new deadline is computed, unless the readings disagree or may be far behind `wall_ms`.
-    ///
-    /// The readings lag after a stop of the own monotonic clock, and while delayed frames arrive. So the own clock counts
-    /// too, without the lead that it has had over all recent readings.
-    pub fn find_time_bounds(&self, wall_ms: u64, now_us: u64) -> Option<TimeBounds> {
-        let (agreed_ms, _) = self.last_step?;
-        // With silent nodes, one fast clock can set the upper offset, and would extend the deadline by its error.
-        self.upper_offset_ms
-            .filter(|&upper_ms| upper_ms <= agreed_ms.saturating_add(MAX_DRIFT_MS))?;
-        let earliest_offset_ms = self.select_trusted_offset_ms(agreed_ms)?;
-        let majority_ms = self.find_majority_bound_ms(now_us)?;
-        let own_ms = wall_ms.saturating_sub(*self.own_leads_ms.iter().min()?);
-        (own_ms.saturating_sub(majority_ms) <= MAX_DRIFT_MS as u64).then(|| TimeBounds {
-            earliest_ms: (now_us / 1000).saturating_add_signed(earliest_offset_ms),
-            latest_ms: majority_ms.max(own_ms + 1),
-        })
-    }
-
-    /// Returns a time that a majority of the clocks has not passed, if their readings are current.
-    fn find_majority_bound_ms(&self, now_us: u64) -> Option<u64> {
-        // A reading is dated by its arrival, so its clock looks slow by the link's delay.
-        let time_ms = (now_us + self.max_reading_delay_us).div_ceil(1000);
-        Some(time_ms.saturating_add_signed(self.find_latest_offset_ms()?))
     }
 
     fn convert_to_trusted_s(&self, agreed_ms: i64, now_us: u64) -> Option<u32> {

@@ -317,7 +317,8 @@ impl Replay {
             }
             LogRecord::Measurement(record) => {
                 let context = &mut self.node.context;
-                context.durations.replay_record(record, context.get_time_us() / 1000);
+                let times_ms = (context.get_time_us() / 1000, context.get_wall_ms());
+                context.durations.replay_record(record, times_ms);
                 return Ok(());
             }
             LogRecord::Checkpoint(_) | LogRecord::CheckpointBoots(_) => return Ok(()),

@@ -15,6 +15,7 @@ pub use self::parallel::Parallelism;
 use crate::context::NodeContext;
 use crate::events::{Execution, Work};
 use crate::execution_task::batch::{Answer, Completion, StateSet, run_batch};
+use crate::range::durations::export_measured_ends;
 use crate::range::{Range, RangeTable};
 use crate::requests::RequestRouter;
 use crate::state_events::{ViewEvent, ViewInput};
@@ -198,7 +199,8 @@ fn compute_response(
         (Some(Request::Copy(_)), Contents::Keys(store)) => {
             let (epoch, horizon_s) =
                 (range.get_epoch().clone(), range.data.durable.state.horizon_s);
-            let copy = RangeCopy { epoch, store: store.clone(), horizon_s };
+            let measured_ends = export_measured_ends(&epoch.interval, context);
+            let copy = RangeCopy { epoch, store: store.clone(), horizon_s, measured_ends };
             Response::Copy(Box::new(copy))
         }
         (Some(Request::Copy(_)), Contents::Configuration(_)) => {

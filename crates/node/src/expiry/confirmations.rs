@@ -14,6 +14,7 @@ use crate::clock::durations::{EXPIRY_DELAY_MS, MAX_UNCORRECTED_EXCESS_MS};
 use crate::context::NodeContext;
 use crate::format::{DurationMessage, DurationQuery, PeerMessage};
 use crate::range::RangeTable;
+use crate::range::durations::confirm_measurements;
 use crate::transactions::Views;
 
 /// The time after which the members that have not answered are asked again.
@@ -27,7 +28,7 @@ const MAJORITY_TIMEOUT_US: u64 = 5_000_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
     Expiry,
-    /// This node's measurement outlasts the stored deadline. Backups and the reported remaining time use only the deadline.
+    /// This node's measurement outlasts the stored deadline. The reported remaining time uses only the deadline.
     Correction,
 }
 
@@ -94,19 +95,24 @@ fn find_remaining_ms(
 ) -> Option<u64> {
     let hold = Hold::from_state(state);
     let hold_id = hold.as_ref().map(|(hold, _)| &hold.hold_id[..]);
-    let now_us = context.get_time_us();
-    let times_ms = (now_us / 1000, context.get_wall_clock().get_trusted_ms(now_us));
+    let times_ms = (context.get_time_us() / 1000, find_passed_ms(state, context));
     context.durations.find_remaining_ms(&entry.key, hold_id, entry.deadline_ms, times_ms)
 }
 
-/// Returns the Unix time, unless the clocks disagree or have just jumped. A correction would make such an error permanent.
-fn find_steady_time_ms(context: &NodeContext) -> Option<u64> {
-    let (clock, wall_ms, now_us) =
-        (context.get_wall_clock(), context.get_wall_ms(), context.get_time_us());
-    let earliest_ms = clock.find_time_bounds(wall_ms, now_us)?.earliest_ms;
+/// Returns the time that has passed for the deadline of `state`.
+fn find_passed_ms(state: &ReadResult, context: &NodeContext) -> Option<u64> {
+    let deadline = state.lifetime.find_deadline()?;
+    context.deadline_clock.find_passed_ms_for(deadline, context.get_time_us())
+}
+
+/// Returns the Unix time, unless the clocks disagree or have jumped since the duration of `state` started. A correction
+/// would make such an error permanent.
+fn find_steady_time_ms(state: &ReadResult, context: &NodeContext) -> Option<u64> {
+    let (clock, now_us) = (&context.deadline_clock, context.get_time_us());
+    let passed_ms = clock.find_time_bounds(now_us).and(find_passed_ms(state, context))?;
     clock
-        .find_undelayed_ms(wall_ms, now_us)
-        .filter(|&unix_ms| unix_ms <= earliest_ms + MAX_UNCORRECTED_EXCESS_MS)
+        .find_present_ms(now_us)
+        .filter(|&unix_ms| unix_ms <= passed_ms + MAX_UNCORRECTED_EXCESS_MS)
 }
 
 impl Candidate {
@@ -177,10 +183,9 @@ impl Confirmations {
         self.visits.push(Reverse((0, self.last_token)));
     }
 
-    /// Sends the queries that are due at the Unix time `passed_ms`. Returns the keys that need no further answer.
+    /// Sends the queries that are due. Returns the keys that need no further answer.
     pub(super) fn take_finished_keys(
         &mut self,
-        passed_ms: u64,
         views: &Views,
         ranges: &RangeTable,
         context: &mut NodeContext,
@@ -220,6 +225,7 @@ impl Confirmations {
                         context.durations.add_early_key(candidate.entry.key.clone())
                     }
                     (Some(end_us), Purpose::Expiry) => {
+                        let Some(passed_ms) = find_passed_ms(&state, context) else { continue };
                         let delay_ms = (candidate.entry.deadline_ms + EXPIRY_DELAY_MS)
                             .saturating_sub(passed_ms);
                         let start_us =
@@ -233,7 +239,7 @@ impl Confirmations {
                         decision = Some(Decision::Expire(state));
                     }
                     (Some(end_us), Purpose::Correction) => {
-                        let Some(unix_ms) = find_steady_time_ms(context) else { continue };
+                        let Some(unix_ms) = find_steady_time_ms(&state, context) else { continue };
                         let end_ms = unix_ms + end_us.saturating_sub(now_us).div_ceil(1000);
                         if end_us > now_us
                             && end_ms > candidate.entry.deadline_ms + MAX_UNCORRECTED_EXCESS_MS
@@ -245,6 +251,8 @@ impl Confirmations {
                             }
                             decision = Some(Decision::Correct(end_ms));
                         }
+                        let hold_id = Hold::from_state(&state).map(|(hold, _)| hold.hold_id);
+                        confirm_measurements(&candidate.entry, hold_id.as_deref(), end_ms, context);
                     }
                 }
             }

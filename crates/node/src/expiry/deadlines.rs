@@ -1,40 +1,167 @@
 //! Converts the durations of a request into deadlines, once, at the node that takes it.
+//!
+//! A request waits while the node lacks the time. The replicas repair a deadline from the old time of a suspended machine,
+//! but cannot repair a reply. So a request whose answer depends on the time also waits for readings from after its arrival.
 
-use epochkv_kv::{Operation, TimeBounds};
+use std::collections::VecDeque;
+
+use epochkv_consensus::Release;
+use epochkv_kv::{HoldAction, Operation, TimeBounds};
 
 use crate::context::NodeContext;
-use crate::{Refusal, Request};
+use crate::{ClusterVersion, Refusal, Request, Response};
 
-/// Completes each deadline in `request`. That is refused while the node does not know the cluster's time.
+const MAX_WAIT_US: u64 = 1_500_000;
+const MAX_WAITING_BYTES: usize = 16 << 20;
+/// The memory of a waiting request besides its keys and values.
+const WAITING_REQUEST_BYTES: usize = 512;
+
+/// A request of a client, as [`Node::handle_client_request`](crate::Node::handle_client_request) gets it.
+#[derive(Debug)]
+pub(crate) struct ClientRequest {
+    pub client: u32,
+    pub is_ordered: bool,
+    pub call_id: u64,
+    pub request: Request,
+}
+
+#[derive(Debug)]
+struct WaitingRequest {
+    call: ClientRequest,
+    arrived_at_us: u64,
+    /// Whether the answer depends on the time.
+    needs_new_readings: bool,
+}
+
+/// The requests that wait for the time of deadlines, in the order of their arrival.
+#[derive(Debug, Default)]
+pub(crate) struct WaitingRequests {
+    requests: VecDeque<WaitingRequest>,
+    memory_bytes: usize,
+}
+
+/// Calls `visit` for each operation of `request`, unless that is a request on a hold.
+#[inline]
+fn visit_operations(request: &mut Request, mut visit: impl FnMut(&mut Operation)) {
+    match request {
+        Request::Write(command) => visit(&mut command.operation),
+        Request::Batch(batch) => batch.steps.iter_mut().for_each(|step| visit(&mut step.operation)),
+        Request::Transaction(transaction) => {
+            transaction.operations.iter_mut().for_each(|item| visit(&mut item.operation))
+        }
+        _ => {}
+    }
+}
+
+/// Returns whether the answer to `request` depends on the time, or `None` if `request` needs no time.
+#[inline]
+fn find_time_dependence(request: &mut Request, context: &NodeContext) -> Option<bool> {
+    match request {
+        Request::Hold(hold, _) => {
+            matches!(hold.action, HoldAction::Create { .. } | HoldAction::Extend { .. })
+                .then_some(false)
+        }
+        // A backup gets the measurements as Unix times.
+        Request::Copy(_) => context.durations.has_uncompared_measurements().then_some(true),
+        _ => {
+            let mut dependence = None;
+            visit_operations(request, |operation| {
+                if operation.find_timed_expiry_mut().is_some() {
+                    dependence = dependence.max(Some(operation.compares_duration()));
+                }
+            });
+            dependence
+        }
+    }
+}
+
+/// Completes each deadline in `request`. That is refused while the node does not know the time.
 #[inline]
 pub(crate) fn assign_deadlines(
     request: &mut Request,
     context: &NodeContext,
 ) -> Result<(), Refusal> {
-    let assign_deadline = |operation: &mut Operation| {
+    let mut result = Ok(());
+    visit_operations(request, |operation| {
         if let Some(expiry) = operation.find_timed_expiry_mut() {
-            expiry.assign_time(get_time_bounds(context)?);
+            result = get_time_bounds(context).map(|bounds| expiry.assign_time(bounds));
         }
-        Ok(())
-    };
-    match request {
-        Request::Write(command) => assign_deadline(&mut command.operation),
-        Request::Batch(batch) => {
-            batch.steps.iter_mut().map(|step| &mut step.operation).try_for_each(assign_deadline)
-        }
-        Request::Transaction(transaction) => {
-            let operations = transaction.operations.iter_mut().map(|item| &mut item.operation);
-            operations.into_iter().try_for_each(assign_deadline)
-        }
-        _ => Ok(()),
-    }
+    });
+    result
 }
 
 fn get_time_bounds(context: &NodeContext) -> Result<TimeBounds, Refusal> {
-    let bounds =
-        context.get_wall_clock().find_time_bounds(context.get_wall_ms(), context.get_time_us());
+    let bounds = context.deadline_clock.find_time_bounds(context.get_time_us());
     bounds.ok_or(match context.get_metadata().cluster_id {
         Some(_) => Refusal::Unavailable,
         None => Refusal::Uninitialized,
     })
+}
+
+impl WaitingRequest {
+    fn get_memory_bytes(&self) -> usize {
+        WAITING_REQUEST_BYTES + self.call.request.get_size()
+    }
+
+    fn has_time(&self, context: &NodeContext) -> bool {
+        let is_confirmed = !self.needs_new_readings
+            || context.deadline_clock.is_confirmed_since(self.arrived_at_us);
+        is_confirmed && get_time_bounds(context) != Err(Refusal::Unavailable)
+    }
+}
+
+impl WaitingRequests {
+    pub fn get_count(&self) -> usize {
+        self.requests.len()
+    }
+
+    /// Returns `call` if it can start. Otherwise it is refused, or [`Self::take_ready_requests`] returns it later.
+    #[inline]
+    pub fn admit_request(
+        &mut self,
+        mut call: ClientRequest,
+        context: &mut NodeContext,
+    ) -> Option<ClientRequest> {
+        let Some(depends_on_time) = find_time_dependence(&mut call.request, context) else {
+            return Some(call);
+        };
+        let arrived_at_us = context.get_time_us();
+        context.deadline_clock.request_time(arrived_at_us);
+        // An earlier version has no probes, and gossip would take over a second.
+        let needs_new_readings =
+            depends_on_time && context.get_cluster_version() >= ClusterVersion::V6;
+        let waiting = WaitingRequest { call, arrived_at_us, needs_new_readings };
+        if waiting.has_time(context) {
+            return Some(waiting.call);
+        }
+        if self.memory_bytes >= MAX_WAITING_BYTES {
+            refuse_request(&waiting.call, Refusal::Overloaded, context);
+            return None;
+        }
+        context.count_event("request_awaits_time");
+        context.deadline_clock.request_readings();
+        self.memory_bytes += waiting.get_memory_bytes();
+        self.requests.push_back(waiting);
+        None
+    }
+
+    /// Runs at each flush. Returns the requests that can start, and refuses those that have waited for too long.
+    pub fn take_ready_requests(&mut self, context: &mut NodeContext) -> Vec<ClientRequest> {
+        let (mut ready, now_us) = (Vec::new(), context.get_time_us());
+        while let Some(waiting) = self.requests.pop_front_if(|waiting| {
+            waiting.has_time(context) || now_us >= waiting.arrived_at_us + MAX_WAIT_US
+        }) {
+            self.memory_bytes -= waiting.get_memory_bytes();
+            // Clocks that disagree must not prevent a backup.
+            match waiting.has_time(context) || matches!(waiting.call.request, Request::Copy(_)) {
+                true => ready.push(waiting.call),
+                false => refuse_request(&waiting.call, Refusal::Unavailable, context),
+            }
+        }
+        ready
+    }
+}
+
+fn refuse_request(call: &ClientRequest, refusal: Refusal, context: &mut NodeContext) {
+    context.outbox.push_response(call.call_id, Response::Refused(refusal), Release::Immediately);
 }

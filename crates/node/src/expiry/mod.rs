@@ -5,7 +5,7 @@
 //! | File | Job |
 //! |---|---|
 //! | `confirmations` | Asks the members of a range when the duration of a key ends |
-//! | `deadlines` | Converts the durations of a request into deadlines |
+//! | `deadlines` | Converts the durations of a request into deadlines, and lets it wait for the time |
 //! | `holds` | Runs the steps of a client's request on a hold |
 //! | `pacing` | Limits the expiries of holds in flight |
 //! | `timer` | Ends the keys and holds whose deadlines have passed |
@@ -16,7 +16,8 @@ mod holds;
 mod pacing;
 mod timer;
 
-pub(crate) use self::deadlines::assign_deadlines;
+use self::deadlines::WaitingRequests;
+pub(crate) use self::deadlines::{ClientRequest, assign_deadlines};
 use self::holds::HoldRequests;
 use self::timer::ExpiryTimer;
 use crate::transactions::{NodeParts, Views};
@@ -27,6 +28,7 @@ const TIMER_TOKEN_FLAG: u64 = 1 << 63;
 /// The volatile state of expiry and holds on this node.
 #[derive(Debug, Default)]
 pub(crate) struct Expiry {
+    pub waiting: WaitingRequests,
     pub holds: HoldRequests,
     pub timer: ExpiryTimer,
 }

@@ -73,6 +73,8 @@ pub(crate) struct ExpiryTimer {
 struct Run<'a> {
     started: &'a mut FxHashSet<ExpiringKey>,
     horizon_ms: u64,
+    /// Whether a key up to `horizon_ms` is due by the time at which its duration has started.
+    is_due: &'a dyn Fn(RangeId, &ExpiringKey) -> bool,
     max_key_count: usize,
     entry_count: usize,
     keys: Vec<(RangeId, ExpiringKey)>,
@@ -92,7 +94,6 @@ impl ExpiryTimer {
         {
             self.confirmations.add_early_key(key, views, parts.ranges, now_us);
         }
-        let clock = parts.context.get_wall_clock();
         while let Some((_, key)) = self.answered.pop_front_if(|(until_us, _)| *until_us <= now_us) {
             self.started.remove(&key);
             if self.started.is_empty() {
@@ -109,8 +110,10 @@ impl ExpiryTimer {
         if first_ms.is_none() && self.confirmations.find_next_visit_us().is_none() {
             return;
         }
+        parts.context.deadline_clock.request_time(now_us);
+        let id_time_ms = parts.context.get_wall_clock().get_request_id_time_ms(now_us);
         let Some((passed_ms, id_time_ms)) =
-            clock.get_trusted_ms(now_us).zip(clock.get_request_id_time_ms(now_us))
+            parts.context.deadline_clock.find_passed_ms(now_us).zip(id_time_ms)
         else {
             return;
         };
@@ -134,7 +137,7 @@ impl ExpiryTimer {
             (self.horizon_ms, self.last_run_us) = (horizon_ms, now_us);
         }
         for (key, decision) in
-            self.confirmations.take_finished_keys(passed_ms, views, parts.ranges, parts.context)
+            self.confirmations.take_finished_keys(views, parts.ranges, parts.context)
         {
             match decision {
                 Decision::Expire(state) => self.start_expiry(key, &state, id_time_ms, parts),
@@ -170,7 +173,18 @@ impl ExpiryTimer {
             .saturating_sub(self.pacing.get_waiting_count())
             .min(MAX_RUN_REQUEST_COUNT);
         let started = &mut self.started;
-        let mut run = Run { horizon_ms, started, max_key_count, entry_count: 0, keys: Vec::new() };
+        let (clock, now_us) = (&context.deadline_clock, context.get_time_us());
+        let has_unsettled_step = clock.find_settled_ms(now_us) < clock.find_passed_ms(now_us);
+        // Keys that only an unsettled step makes overdue must not take the confirmations from the later ones.
+        let is_due = &|id, entry: &ExpiringKey| {
+            let find_deadline =
+                || find_current_state(id, entry, views, ranges)?.lifetime.find_deadline();
+            !has_unsettled_step
+                || (find_deadline().and_then(|deadline| clock.find_passed_ms_for(deadline, now_us)))
+                    .is_some_and(|passed_ms| entry.deadline_ms <= passed_ms + LOOKAHEAD_MS)
+        };
+        let mut run =
+            Run { horizon_ms, is_due, started, max_key_count, entry_count: 0, keys: Vec::new() };
         while !run.is_full()
             && self.corrected.first().is_some_and(|entry| entry.deadline_ms <= horizon_ms)
             && let Some(entry) = self.corrected.pop_first()
@@ -319,7 +333,10 @@ impl Run<'_> {
         self.entry_count += 1;
         let turn = xxh3_64(&entry.key)
             .wrapping_add((self.horizon_ms - entry.deadline_ms) / TURN_DURATION_MS);
-        if turn % replica.member_count == replica.own_rank && self.started.insert(entry.clone()) {
+        if turn % replica.member_count == replica.own_rank
+            && (self.is_due)(replica.id, &entry)
+            && self.started.insert(entry.clone())
+        {
             self.keys.push((replica.id, entry));
         }
     }

@@ -102,6 +102,19 @@ pub(crate) enum FrameKind {
         source: ClockSource,
         interval: Option<ClockInterval>,
     },
+    /// Since cluster version 6. Asks for the receiver's wall clock, for the time of deadlines.
+    TimeProbe {
+        boot: BootId,
+        sent_at_us: u64,
+    },
+    /// Answers a `TimeProbe`, whose fields it repeats.
+    TimeReading {
+        prober_boot: BootId,
+        probed_at_us: u64,
+        boot: BootId,
+        monotonic_us: u64,
+        wall_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -57,6 +57,7 @@ impl VersionedContent for FrameKind {
             Self::DatedLink(..) | Self::IntervalProbe(_) | Self::IntervalReading { .. } => {
                 ClusterVersion::V5
             }
+            Self::TimeProbe { .. } | Self::TimeReading { .. } => ClusterVersion::V6,
         }
     }
 }

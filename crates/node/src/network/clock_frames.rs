@@ -118,8 +118,12 @@ impl Links {
                     self.record_interval_reading(probe, interval, now_us);
                 }
             }
-            FrameKind::Link(_) | FrameKind::DatedLink(..) | FrameKind::Detection(_) => {
-                unreachable!("{kind:?} is no clock frame")
+            FrameKind::Link(_)
+            | FrameKind::DatedLink(..)
+            | FrameKind::Detection(_)
+            | FrameKind::TimeProbe { .. }
+            | FrameKind::TimeReading { .. } => {
+                unreachable!("{kind:?} is no frame of the second clock")
             }
         }
     }
@@ -138,6 +142,11 @@ impl Links {
         self.clock_replies.push((sender, reading));
     }
 
+    /// Queues a probe or a reading for the time of deadlines.
+    pub fn send_time_frame(&mut self, node: NodeId, kind: FrameKind) {
+        self.time_frames.push((node, kind));
+    }
+
     /// Returns whether this node has recently probed a second clock, or served as one.
     pub fn has_recent_probes(&self, now_us: u64) -> bool {
         now_us < self.probing_until_us
@@ -154,7 +163,12 @@ impl Links {
             let lease_probe = FrameKind::ClockProbe { boot: self.boot, sent_at_us: now_us };
             (node, self.create_interval_probe(now_us).map_or(lease_probe, FrameKind::IntervalProbe))
         });
-        for (node, kind) in self.clock_replies.drain(..).chain(probe) {
+        if probe.is_some() || !self.clock_replies.is_empty() {
+            self.probing_until_us = now_us + PROBING_DURATION_US;
+        }
+        for (node, kind) in
+            self.clock_replies.drain(..).chain(probe).chain(self.time_frames.drain(..))
+        {
             let header = FrameHeader { cluster_id, sender: self.own_id, kind };
             frames.push(build_frame(
                 self.cluster_version,
@@ -163,7 +177,6 @@ impl Links {
                 &header,
                 Bytes::new(),
             ));
-            self.probing_until_us = now_us + PROBING_DURATION_US;
         }
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use epochkv_consensus::NodeId;
 
 use super::{AwaitedSync, Links, Peer};
+use crate::clock::deadline_clock::Reading;
 use crate::format::{Gossip, NodeCondition, PeerMessage};
 
 const GOSSIP_INTERVAL_US: u64 = 1_000_000;
@@ -75,6 +76,20 @@ impl Peer {
         let offset_ms = self.wall_offset_ms?;
         let received_at_ms = (self.gossip.wall_ms as i64).wrapping_sub(offset_ms);
         ((now_us / 1000) as i64 - received_at_ms <= MAX_READING_AGE_MS).then_some(offset_ms)
+    }
+
+    /// Returns the peer's latest gossip as a reading, if it is recent. Its delivery counts as the longest round trip.
+    pub fn find_gossip_reading(&self, now_us: u64) -> Option<Reading> {
+        let offset_ms = self.find_wall_offset_ms(now_us)?;
+        let delay_ms =
+            self.get_round_trip_us().and(Some(self.get_max_round_trip_us()))?.div_ceil(1000) as i64;
+        Some(Reading {
+            boot: self.get_boot()?,
+            requested_at_us: self.read_since_us,
+            received_at_us: (self.gossip.wall_ms as i64).wrapping_sub(offset_ms) as u64 * 1000,
+            wall_offsets_ms: offset_ms..=offset_ms.saturating_add(delay_ms),
+            max_monotonic_offset_ms: self.find_monotonic_offset_ms()? + delay_ms,
+        })
     }
 
     pub fn find_remote_offset(&self) -> Option<RemoteOffset> {

@@ -84,6 +84,7 @@ pub(crate) struct Links {
     second_clock: SecondClock,
     local_reads: Option<Box<LocalReads>>,
     clock_replies: Vec<(NodeId, FrameKind)>,
+    time_frames: Vec<(NodeId, FrameKind)>,
     probing_until_us: u64,
     /// The earliest time at which a promise or a message with slack is due.
     next_frame_us: u64,
@@ -117,6 +118,7 @@ impl Links {
             second_clock,
             local_reads: None,
             clock_replies,
+            time_frames: Vec::new(),
             probing_until_us: 0,
             next_frame_us: u64::MAX,
             processing_delay_ms: 0,

@@ -94,7 +94,7 @@ pub(crate) struct Peer {
     pub(super) wall_offset_ms: Option<i64>,
     pub(super) remote_offset: Option<RemoteOffset>,
     /// A local monotonic time that the peer had echoed before it read its wall clock for `wall_offset_ms`.
-    pub read_since_us: u64,
+    pub(super) read_since_us: u64,
 }
 
 /// The failure detector's results for one peer.

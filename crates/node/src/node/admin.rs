@@ -4,8 +4,11 @@ use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochLog, NodeId, RangeId};
 use epochkv_control::{ClusterVersion, ConfigState, Directory, Genesis};
 use epochkv_kv::Store;
 
+use crate::OutgoingFrame;
 use crate::durability::TrustAssessor;
+use crate::encoding::decode_next;
 use crate::format::LogRecord;
+use crate::format::{FrameHeader, FrameKind};
 use crate::range::{DurableState, Range, Role, SnapshotTarget, VolatileState};
 use crate::state_machine::{Contents, StateMachine};
 use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
@@ -186,7 +189,9 @@ impl Node {
 
     /// Returns whether no request is in flight, and [`Self::has_left_epochs`].
     pub fn is_handed_over(&self) -> bool {
-        self.requests.get_count() + self.expiry.holds.get_count() == 0 && self.has_left_epochs()
+        self.requests.get_count() + self.expiry.holds.get_count() + self.expiry.waiting.get_count()
+            == 0
+            && self.has_left_epochs()
     }
 
     /// Returns whether no epoch that could do without this node still names it.
@@ -272,9 +277,26 @@ impl Node {
         Some((self.get_request_id_time_ms()? as i64).wrapping_sub(now_ms as i64))
     }
 
+    /// Returns the Unix time at which a new duration starts, minus the monotonic time.
+    pub fn get_deadline_offset_ms(&self) -> Option<i64> {
+        self.context.deadline_clock.find_start_offset_ms()
+    }
+
     /// Returns this node's copy of the node list and the routes. It may be stale.
     pub fn get_directory(&self) -> &Directory {
         self.context.get_directory()
+    }
+
+    /// Returns whether `frame` is a probe of this node's sample of the clocks, or answers one. Those need no other reason.
+    pub fn is_clock_sample_frame(&self, frame: &OutgoingFrame) -> bool {
+        let sources = self.context.get_overlay().get_deadline_clock_sources();
+        match decode_next::<(ClusterVersion, FrameHeader)>(&mut &frame.header[..]) {
+            Ok((_, FrameHeader { kind: FrameKind::TimeProbe { .. }, .. })) => {
+                sources.contains(&frame.node)
+            }
+            Ok((_, FrameHeader { kind: FrameKind::TimeReading { .. }, .. })) => true,
+            _ => false,
+        }
     }
 
     /// Returns whether the placement gives this node a reason to open a link to `node`. No request, timeout or failure

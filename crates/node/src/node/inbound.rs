@@ -5,7 +5,7 @@ use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId, Release,
 use super::streams::ReceivedProposal;
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
-use crate::expiry::assign_deadlines;
+use crate::expiry::{ClientRequest, assign_deadlines};
 use crate::format::{
     CompactDecoder, FrameHeader, FrameKind, HEAD_SIZE, LinkHeader, PeerMessage, PromiseDate,
     RelayPath, StreamItem, decompress_body,
@@ -19,7 +19,8 @@ use crate::transfer::{FollowRequest, StreamEvent};
 use crate::{Channel, ClusterVersion, FrameError, JobResult, Node, Request, Response, StateDigest};
 
 impl Node {
-    /// Takes a request. Exactly one response with `call_id` follows, within the request timeout.
+    /// Takes a request. Exactly one response with `call_id` follows, within the request timeout after any wait for
+    /// the time of deadlines.
     pub fn handle_request(&mut self, call_id: u64, request: Request) {
         self.handle_client_request(0, false, call_id, request);
     }
@@ -31,13 +32,22 @@ impl Node {
         client: u32,
         is_ordered: bool,
         call_id: u64,
-        mut request: Request,
+        request: Request,
     ) {
         let caller = Caller::Client { client, call_id, is_ordered };
         if let Some(check) = VersionCheck::from_request(&request, &self.context) {
             let Self { requests, ranges, context, .. } = self;
             return requests.start_version_check(check, caller, ranges, context);
         }
+        let call = ClientRequest { client, is_ordered, call_id, request };
+        if let Some(call) = self.expiry.waiting.admit_request(call, &mut self.context) {
+            self.start_client_request(call);
+        }
+    }
+
+    pub(super) fn start_client_request(&mut self, call: ClientRequest) {
+        let ClientRequest { client, is_ordered, call_id, mut request } = call;
+        let caller = Caller::Client { client, call_id, is_ordered };
         if matches!(request, Request::Hold(..)) {
             let (expiry, mut parts) = self.borrow_expiry();
             return expiry.holds.start_request(call_id, request, &mut parts);
@@ -171,6 +181,12 @@ impl Node {
         if let Some(heartbeat) = &header.heartbeat {
             let boot = header.source.boot;
             self.failure_detector.record_heartbeat(sender, boot, heartbeat.sent_at_us, now_us);
+            self.context.deadline_clock.record_heartbeat(
+                sender,
+                boot,
+                heartbeat.sent_at_us,
+                now_us,
+            );
         } else if arrival.is_in_order && header.channel == Channel::Control {
             self.failure_detector.record_leading_frame(sender, now_us);
         }

@@ -256,6 +256,7 @@ impl Node {
             .min(self.failure_detector.get_deadline_us())
             .min(self.next_lane_end_us)
             .min(self.expiry.get_next_deadline_us())
+            .min(self.context.deadline_clock.get_next_probe_us())
             .min(self.watches.get_next_deadline_us(&self.requests, &self.context))
             .min(self.transactions.get_next_deadline_us(&self.context))
             .min(self.donor.get_next_deadline_us());
@@ -310,6 +311,9 @@ impl Node {
             self.run_tick();
         } else if self.context.get_time_us() >= self.get_next_slice_us() {
             self.visit_background_ranges();
+        }
+        for call in self.expiry.waiting.take_ready_requests(&mut self.context) {
+            self.start_client_request(call);
         }
         let Self { expiry, transactions, ranges, requests, context, .. } = self;
         expiry
@@ -504,11 +508,7 @@ impl Node {
     /// Adds the clock frames, and advances the time, so that their echoes confirm no read that arrives later.
     fn finish_outputs(&mut self, mut outputs: Outputs) -> Outputs {
         let context = &mut self.context;
-        context.links.build_clock_frames(
-            context.get_metadata().cluster_id,
-            context.get_time_us(),
-            &mut outputs.frames,
-        );
+        context.build_clock_frames(&mut outputs.frames);
         context.advance_time(1, context.get_wall_ms());
         outputs
     }

@@ -3,8 +3,9 @@
 use std::ops::Bound;
 
 use epochkv_consensus::KeyInterval;
+use epochkv_kv::{ExpiringKey, MeasuredEnds};
 
-use crate::clock::durations::ComparisonTime;
+use crate::clock::durations::{ComparisonTime, StartTime};
 use crate::context::NodeContext;
 use crate::format::{LogRecord, MeasurementEnd, MeasurementId};
 
@@ -13,33 +14,61 @@ const MAX_ITEM_MEASUREMENT_COUNT: usize = 64;
 
 /// Returns the monotonic time, and the Unix time unless the clocks disagree.
 fn get_times_ms(context: &NodeContext) -> (u64, Option<u64>) {
-    let (clock, wall_ms, now_us) =
-        (context.get_wall_clock(), context.get_wall_ms(), context.get_time_us());
-    let unix_ms =
-        clock.find_time_bounds(wall_ms, now_us).and(clock.find_undelayed_ms(wall_ms, now_us));
-    (now_us / 1000, unix_ms)
+    let (clock, now_us) = (&context.deadline_clock, context.get_time_us());
+    (now_us / 1000, clock.find_time_bounds(now_us).and(clock.find_present_ms(now_us)))
+}
+
+/// Returns the Unix time by the best readings that the node has.
+fn estimate_unix_ms(context: &NodeContext) -> u64 {
+    context.deadline_clock.find_present_ms(context.get_time_us()).unwrap_or(context.get_wall_ms())
+}
+
+/// Returns the time at which a new measurement starts.
+fn get_start_time(context: &mut NodeContext) -> StartTime {
+    context.deadline_clock.request_time(context.get_time_us());
+    let (monotonic_ms, unix_ms) = get_times_ms(context);
+    StartTime { monotonic_ms, unix_ms: estimate_unix_ms(context), is_agreed: unix_ms.is_some() }
 }
 
 /// Starts to measure each duration in the encoded `command`. The caller logs the command next, which starts the sync.
 #[inline]
 pub(super) fn measure_durations(command: &[u8], context: &mut NodeContext) {
-    epochkv_kv::visit_encoded_durations(command, |deadline, extended_hold_id| {
-        let (key, times_ms) = (epochkv_kv::get_encoded_key(command), get_times_ms(context));
-        if let Some(record) =
-            context.durations.start_measurement(key, extended_hold_id, deadline, times_ms)
-        {
+    epochkv_kv::visit_encoded_durations(command, |duration| {
+        let (key, time) = (epochkv_kv::get_encoded_key(command), get_start_time(context));
+        for record in context.durations.start_measurement(key, duration, time) {
             context.log.append_record_by(&LogRecord::Measurement(record), u64::MAX);
         }
     });
 }
 
+/// Replaces the measurements of `entry` by `end_ms`, the Unix time by which those of a majority have ended.
+pub(crate) fn confirm_measurements(
+    entry: &ExpiringKey,
+    hold_id: Option<&[u8]>,
+    end_ms: u64,
+    context: &mut NodeContext,
+) {
+    for record in context.durations.confirm_measurements(entry, hold_id, end_ms) {
+        context.log.append_record(&LogRecord::Measurement(record));
+    }
+}
+
+/// Returns the ends of the durations on the keys of `interval` that outlast their deadlines.
+pub(crate) fn export_measured_ends(interval: &KeyInterval, context: &NodeContext) -> MeasuredEnds {
+    let times_ms = (context.get_time_us() / 1000, estimate_unix_ms(context));
+    context.durations.export_ends(interval, Some(times_ms))
+}
+
 /// Drops the measurements that have become unnecessary.
 pub(crate) fn compare_measurements(context: &mut NodeContext) {
-    if context.durations.is_comparison_due(context.get_time_us() / 1000)
-        && let (monotonic_ms, Some(unix_ms)) = get_times_ms(context)
-        && let Some(passed_ms) = context.get_wall_clock().get_trusted_ms(context.get_time_us())
+    if !context.durations.is_comparison_due(context.get_time_us() / 1000) {
+        return;
+    }
+    context.deadline_clock.request_time(context.get_time_us());
+    if let (monotonic_ms, Some(unix_ms)) = get_times_ms(context)
+        && let Some(passed_ms) = context.deadline_clock.find_settled_ms(context.get_time_us())
     {
-        let read_since_ms = context.get_wall_clock().read_since_us / 1000;
+        let read_since_ms = context.deadline_clock.get_confirmation_time_us() / 1000;
         for record in context.durations.compare_measurements(ComparisonTime {
             monotonic_ms,
             unix_ms,
@@ -63,9 +92,9 @@ pub(crate) fn import_measurements(
     measurements: Vec<(MeasurementId, MeasurementEnd)>,
     context: &mut NodeContext,
 ) {
-    let times_ms = get_times_ms(context);
+    let time = get_start_time(context);
     for (id, end) in measurements {
-        if let Some(record) = context.durations.add_measurement(id, end, times_ms) {
+        for record in context.durations.add_measurement(id, end, time) {
             context.log.append_record(&LogRecord::Measurement(record));
         }
     }
@@ -75,12 +104,13 @@ pub(crate) fn import_measurements(
 pub(crate) struct MeasurementExport {
     start: Bound<MeasurementId>,
     interval: KeyInterval,
+    has_sent_summaries: bool,
 }
 
 impl MeasurementExport {
     pub fn new(interval: KeyInterval) -> Self {
         let first_id = MeasurementId { key: interval.start.clone(), ..MeasurementId::default() };
-        Self { start: Bound::Included(first_id), interval }
+        Self { start: Bound::Included(first_id), interval, has_sent_summaries: false }
     }
 
     /// Returns the next measurements, or `None` at the end.
@@ -93,7 +123,13 @@ impl MeasurementExport {
         let item = Vec::from_iter(
             ends.take(MAX_ITEM_MEASUREMENT_COUNT).map(|(id, end)| (id.clone(), end)),
         );
-        self.start = Bound::Excluded(item.last()?.0.clone());
+        let Some((last_id, _)) = item.last() else {
+            // They come last, because they may have replaced a measurement since the first item.
+            let summaries = Vec::from_iter(context.durations.iter_summary_ends());
+            let is_sent = std::mem::replace(&mut self.has_sent_summaries, true);
+            return (!is_sent && !summaries.is_empty()).then_some(summaries);
+        };
+        self.start = Bound::Excluded(last_id.clone());
         Some(item)
     }
 }

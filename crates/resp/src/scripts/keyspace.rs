@@ -1,5 +1,7 @@
 //! The copy of a script's keys, on which `redis.call` executes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use epochkv_kv::{
     Condition, Expiry, LifetimeOperation, MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES,
@@ -37,6 +39,8 @@ pub struct Keyspace {
     entries: Vec<Entry>,
     /// The time of all commands, so that no key expires during a script.
     pub unix_ms: u64,
+    /// An absolute deadline up to this time deletes its key. `unix_ms` is ahead of it by the transit of a write.
+    pub passed_ms: u64,
 }
 
 impl Entry {
@@ -49,9 +53,9 @@ impl Entry {
         self.state.version != self.read_version && (self.was_present || self.state.value.is_some())
     }
 
-    fn apply_operation(&mut self, mut operation: Operation, unix_ms: u64) -> WriteResult {
+    fn apply_operation(&mut self, mut operation: Operation, now: TimeBounds) -> WriteResult {
         let new_expiry = operation.find_timed_expiry_mut().map(|expiry| {
-            expiry.assign_time(TimeBounds { earliest_ms: unix_ms, latest_ms: unix_ms });
+            expiry.assign_time(now);
             *expiry
         });
         let result = operation.apply_to_state(&mut self.state);
@@ -80,7 +84,7 @@ impl Keyspace {
     /// Returns the copy of the ascending `keys`, which have `states`.
     pub fn new(keys: &[Bytes], states: impl IntoIterator<Item = ReadResult>) -> Self {
         let entries = keys.iter().zip(states).map(|(key, state)| Entry::new(key.clone(), state));
-        Self { entries: entries.collect(), unix_ms: 0 }
+        Self { entries: entries.collect(), unix_ms: 0, passed_ms: 0 }
     }
 
     /// Takes a later read of the key at `index`, which has found `state`.
@@ -96,6 +100,15 @@ impl Keyspace {
     /// Returns whether a command has written a key. That includes an absent key that was created and deleted again.
     pub fn has_writes(&self) -> bool {
         self.entries.iter().any(|entry| entry.state.version != entry.read_version)
+    }
+
+    /// Returns whether the deadline of a key has passed, by less than `max_delay`.
+    pub fn has_overdue_key(&self, max_delay: Duration) -> bool {
+        let deadlines =
+            self.entries.iter().filter_map(|entry| entry.state.lifetime.find_deadline());
+        let mut delays_ms =
+            deadlines.filter_map(|deadline| self.unix_ms.checked_sub(deadline.unix_ms));
+        delays_ms.any(|delay_ms| Duration::from_millis(delay_ms) < max_delay)
     }
 
     /// Returns the version that each key has after the commit.
@@ -170,7 +183,8 @@ impl Keyspace {
         let earlier_entries = operations[0].is_required.then(|| self.entries.clone());
         let (mut results, mut result_size) = (Vec::new(), 0);
         for (item, index) in operations.into_iter().zip(indexes) {
-            let result = self.entries[index].apply_operation(item.operation, self.unix_ms);
+            let now = TimeBounds { earliest_ms: self.passed_ms, latest_ms: self.unix_ms };
+            let result = self.entries[index].apply_operation(item.operation, now);
             if item.is_required && result.status != WriteStatus::Applied {
                 self.entries = earlier_entries.expect("a command requires all operations or none");
                 return Ok(find_status_error(result.status).unwrap_or(Reply::Integer(0)));

@@ -23,7 +23,7 @@ use epochkv_runtime::{Awaited, ClientMemory, NodeHandle};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::chain::skip_conflicts;
 use super::command::ScriptCall;
@@ -49,6 +49,10 @@ const QUIET_TIME_FACTOR: u32 = 4;
 const MAX_YIELD_READ_COUNT: u32 = 3;
 /// The longest time that a node leaves to the others after a commit. It is about a third of the timeout of a write.
 const MAX_YIELD_TIME: Duration = Duration::from_secs(1);
+/// How long a round waits for the deletion of an overdue key. On Redis no script finds such a key, and one that stores it
+/// again would cancel its expiry.
+const MAX_EXPIRY_WAIT: Duration = Duration::from_millis(1500);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A job that has no outcome yet. Dropping it gives [`Outcome::Unfinished`].
 struct Member {
@@ -144,10 +148,21 @@ impl Scheduler {
 
 impl Runner {
     async fn run_rounds(mut self) {
+        let mut wait_start = None;
         while self.take_arrivals() {
-            match self.keyspace.take() {
-                Some(keyspace) => self.run_round(keyspace).await,
-                None => self.read_keys().await,
+            let Some(mut keyspace) = self.keyspace.take() else {
+                self.read_keys().await;
+                continue;
+            };
+            keyspace.unix_ms = self.scheduler.node.get_deadline_time_ms();
+            keyspace.passed_ms = keyspace.unix_ms.min(self.scheduler.node.get_request_id_time_ms());
+            if keyspace.has_overdue_key(MAX_EXPIRY_WAIT)
+                && wait_start.get_or_insert_with(Instant::now).elapsed() < MAX_EXPIRY_WAIT
+            {
+                sleep(EXPIRY_POLL_INTERVAL).await;
+            } else {
+                wait_start = None;
+                self.run_round(keyspace).await;
             }
         }
     }
@@ -211,7 +226,7 @@ impl Runner {
     }
 
     /// Runs the leading jobs on `keyspace`, and commits their changes.
-    async fn run_round(&mut self, mut keyspace: Keyspace) {
+    async fn run_round(&mut self, keyspace: Keyspace) {
         let (memory, first_job) = (self.members[0].memory.clone(), self.members[0].job.clone());
         let is_under_once = first_job.calls[0].request_id.is_some();
         // The other jobs pass those under `ONCE`. They are of other connections, so they have no order.
@@ -222,7 +237,6 @@ impl Runner {
         self.members = others;
         let jobs = members.iter().map(|member| member.job.clone()).collect();
         let mut charge = memory.create_charge(keyspace.get_size(), Awaited::Node);
-        keyspace.unix_ms = self.scheduler.node.get_request_id_time_ms();
         let Some(Execution { keyspace: changed_keyspace, replies, reply_size }) =
             execute_jobs(jobs, keyspace.clone(), self.lane, memory.get_id()).await
         else {

@@ -5,7 +5,8 @@ use epochkv_history_checker::{
     Action, CheckOptions, Expiry, TransactionEvent, TransactionMethod, TransactionStatus,
     check_history,
 };
-use epochkv_node::{Request, Response};
+use epochkv_kv::{Command, ExpiryCondition, LifetimeOperation, Operation, WriteStatus};
+use epochkv_node::{Refusal, Request, Response};
 
 use super::requests::has_steps;
 use crate::simulation::Simulation;
@@ -28,13 +29,23 @@ pub(super) struct RecordedCall {
 
 impl RecordedCall {
     pub(super) fn new(
-        subject: Request,
+        mut subject: Request,
         request: &Request,
         response: &Response,
         times_us: [u64; 2],
     ) -> Self {
         let resolved_key = request.find_written_key().filter(|_| !has_steps(request)).cloned();
-        Self { subject, resolved_key, response: response.clone(), times_us }
+        let mut response = response.clone();
+        // A history has no deadlines to compare, so only the effect of such a condition is checked.
+        if let Request::Write(Command { operation: Operation::Lifetime(operation), .. }) =
+            &mut subject
+            && let LifetimeOperation::SetExpiry { condition, .. } = &mut **operation
+            && std::mem::replace(condition, ExpiryCondition::Always) != ExpiryCondition::Always
+            && matches!(&response, Response::Write(result) if result.status == WriteStatus::ConditionFailed)
+        {
+            response = Response::Refused(Refusal::Unavailable);
+        }
+        Self { subject, resolved_key, response, times_us }
     }
 
     fn create_event(&self) -> TransactionEvent<'_> {

@@ -16,16 +16,20 @@ use super::scripts::*;
 
 const PROTOCOLS: [PinnedProtocol; 3] =
     [LEADER, PinnedProtocol::Timestamp, PinnedProtocol::Dependency];
-const CAPACITY: i64 = 10_000;
+pub(super) const CAPACITY: i64 = 10_000;
 const POLL_INTERVAL_MS: u64 = 100;
 /// When the first key or hold gets its deadline. The legs exist by then, and have their own range.
-const CREATION_MS: u64 = 5_000;
+pub(super) const CREATION_MS: u64 = 5_000;
 
 fn send_request(time_ms: u64, node: u32, request: Request) -> Script {
     create_script(time_ms, Action::Send(NodeId(node), request))
 }
 
-fn send_write(time_ms: u64, key: &'static str, operation: impl Into<Operation>) -> Script {
+pub(super) fn send_write(
+    time_ms: u64,
+    key: &'static str,
+    operation: impl Into<Operation>,
+) -> Script {
     let request_id = format!("write-{key}-{time_ms}").into();
     send_request(
         time_ms,
@@ -34,7 +38,7 @@ fn send_write(time_ms: u64, key: &'static str, operation: impl Into<Operation>) 
     )
 }
 
-fn send_expiring_put(time_ms: u64, expiry: Expiry) -> Script {
+pub(super) fn send_expiring_put(time_ms: u64, expiry: Expiry) -> Script {
     let (value, condition) = ("1".into(), Condition::Always);
     send_write(
         time_ms,
@@ -50,7 +54,7 @@ fn send_hold_request(time_ms: u64, index: u64, request_id: &str, action: HoldAct
 }
 
 /// Creates the hold with the ID `create-{index}`.
-fn create_hold(time_ms: u64, index: u64, ttl_ms: u64) -> Script {
+pub(super) fn create_hold(time_ms: u64, index: u64, ttl_ms: u64) -> Script {
     let legs = ["leg/1", "leg/2"].map(|key| HoldLeg { key: key.into(), amount: 2 }).into();
     send_hold_request(time_ms, index, "create", HoldAction::Create { legs, ttl_ms })
 }
@@ -59,17 +63,17 @@ fn get_first_hold_id() -> Bytes {
     "create-0".into()
 }
 
-fn poll_key(key: &'static str, times_ms: Range<u64>) -> Script {
+pub(super) fn poll_key(key: &'static str, times_ms: Range<u64>) -> Script {
     let times_ms = times_ms.step_by(POLL_INTERVAL_MS as usize);
     times_ms.flat_map(|time_ms| send_request(time_ms + 1, 5, Request::Get(key.into()))).collect()
 }
 
-fn run_script(protocol: PinnedProtocol, parts: &[Script]) -> RunReport {
+pub(super) fn run_script(protocol: PinnedProtocol, parts: &[Script]) -> RunReport {
     run_passing_scenario(create_leg_scenario(protocol, parts))
 }
 
 /// Returns a scenario that runs `parts` after the creation of two legs.
-fn create_leg_scenario(protocol: PinnedProtocol, parts: &[Script]) -> Scenario {
+pub(super) fn create_leg_scenario(protocol: PinnedProtocol, parts: &[Script]) -> Scenario {
     let add_capacity = Operation::Add { delta: CAPACITY, min: None, max: None, if_present: false };
     let preparation = [
         send_command(START_MS, 5, create_split("leg")),
@@ -101,7 +105,7 @@ fn list_hold_statuses(report: &RunReport) -> Vec<WriteStatus> {
 
 /// Asserts that the reads have the value `expected` from a time within `times_ms` on, and not before it.
 #[track_caller]
-fn assert_change_time(report: &RunReport, expected: Option<i64>, times_ms: Range<u64>) {
+pub(super) fn assert_change_time(report: &RunReport, expected: Option<i64>, times_ms: Range<u64>) {
     let reads = list_reads(report);
     let has_changed = |(_, state): &(u64, &ReadResult)| {
         state.value.as_deref().and_then(parse_counter) == expected
@@ -369,27 +373,23 @@ fn minority_of_wrong_clocks_changes_no_deadline() {
     }
 }
 
-/// Node 5 takes the requests 3 s after the step of its clock, while a forward step could still be its peers' lag.
+/// Node 5 takes the requests 3 s after the step of its clock.
 #[test]
-fn recent_clock_step_never_shortens_a_deadline_and_extends_it_by_at_most_the_step() {
+fn recent_clock_step_changes_no_deadline() {
     let run_with_offset = |offset_ms| {
         let offsets = [1, 5]
             .map(|node| create_script(START_MS, Action::SetWallOffset(NodeId(node), offset_ms)));
         let holds = (0..16).flat_map(|index| create_hold(CREATION_MS, index, 3_000));
         run_script(LEADER, &[offsets.concat(), holds.collect(), poll_key("leg/1", 6_000..20_000)])
     };
-    for (offset_ms, end_ms) in [(-3_600_000, 8_700), (-10_000, 8_700), (10_000, 18_700)] {
+    for offset_ms in [-3_600_000, -10_000, 10_000, 3_600_000] {
         let report = run_with_offset(offset_ms);
-        assert_change_time(&report, Some(CAPACITY), 8_000..end_ms);
+        assert_change_time(&report, Some(CAPACITY), 8_000..8_700);
         for (time_ms, state) in list_reads(&report).iter().filter(|(time_ms, _)| *time_ms < 8_000) {
             let counter = state.value.as_deref().and_then(parse_counter);
             assert_eq!(counter, Some(CAPACITY - 2 * 16), "Response at {time_ms} ms");
         }
     }
-    // Node 5 refuses the holds, and the simulator's clients repeat some of them at other nodes.
-    let report = run_with_offset(3_600_000);
-    assert_eq!(list_hold_statuses(&report), []);
-    assert_change_time(&report, Some(CAPACITY), 8_000..18_700);
 }
 
 #[test]
@@ -448,14 +448,19 @@ fn origin_with_one_wrong_clock_sets_a_deadline_that_needs_no_correction() {
 }
 
 /// The end of the pause in [`pause_machine`].
-const RESUME_MS: u64 = 30_000;
+pub(super) const RESUME_MS: u64 = 30_000;
 
-/// Stops both clocks of node 5. Until it has new readings, it computes deadlines from its old time.
-fn pause_machine(stop_ms: u64) -> Script {
+/// Stops both clocks of node 5. Frames reach it only 10 ms after that, and until then it computes deadlines from its old time.
+pub(super) fn pause_machine(stop_ms: u64) -> Script {
     let start_ms = RESUME_MS - stop_ms;
     let offset = Action::SetWallOffset(NodeId(5), -(stop_ms as i64));
-    [inject_fault(start_ms, &[5], NodeFault::Freeze, stop_ms), create_script(start_ms + 1, offset)]
-        .concat()
+    let lost_frames = cut_links(start_ms, &[1, 2, 3, 4], &[5], stop_ms + 10);
+    [
+        inject_fault(start_ms, &[5], NodeFault::Freeze, stop_ms),
+        create_script(start_ms + 1, offset),
+        lost_frames,
+    ]
+    .concat()
 }
 
 #[test]

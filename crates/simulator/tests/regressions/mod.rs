@@ -7,6 +7,7 @@ mod clock_jumps;
 mod closed_epochs;
 mod contention;
 mod damaged_files;
+mod deadline_clock;
 mod directory;
 mod disks;
 mod expiry;

@@ -6,6 +6,7 @@ use epochkv_consensus::{
     BootId, Closing, DiskTrust, Epoch, EpochLog, EpochNumber, KeyInterval, KeySet, NodeId, RangeId,
 };
 use epochkv_control::{ClusterVersion, IntervalMap, NodeInfo};
+use epochkv_kv::MeasuredEnds;
 use epochkv_storage::{FileSystem, Snapshots, StorageError};
 
 use super::directory_view::{DirectoryView, ReadDigest, ViewEntry};
@@ -170,6 +171,8 @@ pub(super) struct SurveyedReplica {
 pub struct DirectorySurvey {
     /// A description of each damage that was found.
     pub damages: Vec<String>,
+    /// The ends of the durations that outlast their deadlines, by the log.
+    pub measured_ends: MeasuredEnds,
     pub(super) replicas: Vec<SurveyedReplica>,
     /// Their stores are empty.
     pub(super) remnants: Vec<SalvagedRange>,
@@ -241,6 +244,7 @@ impl DirectorySurvey {
         let removed = node.ranges.removed.iter();
         Self {
             damages,
+            measured_ends: node.context.durations.export_ends(&KeyInterval::default(), None),
             replicas,
             remnants: remnants
                 .into_iter()

@@ -1,0 +1,418 @@
+//! The time of deadlines: durations start at it, replies count from it, and keys expire by it.
+//!
+//! A reading of a peer's wall clock is an interval, because the peer has read it between the probe and the answer. The
+//! time is the own clock, limited to the intervals that a majority of the cluster's clocks permits. So a minority of wrong
+//! clocks has no effect, and neither has a delayed reading while the own clock is right.
+//!
+//! A node starts to probe when it first has a deadline, gets a request with one, or is probed. Until then, and below
+//! cluster version 6, it has only the gossip of its range peers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use epochkv_consensus::{BootId, NodeId};
+use epochkv_kv::{Deadline, TimeBounds};
+
+use crate::Time;
+
+/// The clocks have jumped if their offset from the monotonic clock changes by more than this.
+pub(super) const MAX_DRIFT_MS: i64 = 15_000;
+const PROBE_INTERVAL_US: u64 = 1_000_000;
+/// The shortest time between two rounds of probes, per source. It bounds the frames that waiting requests cause.
+const MIN_PROBE_INTERVAL_PER_SOURCE_US: u64 = 2_000;
+const MAX_READING_AGE_US: u64 = 4_000_000;
+/// A larger difference between two clocks, or a larger change of the own clocks, is an error.
+const TOLERANCE_MS: i64 = 50;
+/// The time after the first probes for which readings that contradict each other wait for further ones.
+const FIRST_ROUND_DURATION_US: u64 = 750_000;
+/// No network on Earth has a longer round trip, so a reading with one has waited.
+const MAX_ROUND_TRIP_MS: i64 = 500;
+/// The time within which every node has seen a step of the clocks.
+const STEP_DURATION_MS: u64 = 5_000;
+const MAX_EARLIER_TIME_COUNT: usize = 8;
+
+/// One reading of a peer's clocks. Each offset is a time of the peer minus the own monotonic time.
+#[derive(Clone, Debug)]
+pub(crate) struct Reading {
+    pub boot: BootId,
+    /// The peer has read its clocks after this monotonic time.
+    pub requested_at_us: u64,
+    pub received_at_us: u64,
+    /// The bounds of the offset of the peer's wall clock.
+    pub wall_offsets_ms: RangeInclusive<i64>,
+    /// The upper bound of the offset of the peer's monotonic clock.
+    pub max_monotonic_offset_ms: i64,
+}
+
+#[derive(Debug)]
+struct StoredReading {
+    reading: Reading,
+    is_probed: bool,
+    /// The time for which the own monotonic clock was stopped since the reading, by another node's monotonic clock.
+    pause_ms: i64,
+}
+
+/// What the readings show, as offsets from the monotonic clock.
+#[derive(Clone, Copy, Debug)]
+struct Estimate {
+    /// A majority of the clocks has reached this offset.
+    passed_offset_ms: i64,
+    present_offset_ms: i64,
+}
+
+/// The time from before a forward step of most clocks, which may be wrong. The durations that have started at it keep it.
+#[derive(Debug)]
+struct EarlierTime {
+    starts_ms: RangeInclusive<u64>,
+    offset_ms: i64,
+    /// The monotonic time at which the step has settled.
+    settled_at_us: u64,
+}
+
+/// What a tick tells a [`DeadlineClock`] about the cluster.
+#[derive(Debug, Default)]
+pub(crate) struct ClockSources {
+    /// The other nodes whose clocks count.
+    pub nodes: Vec<NodeId>,
+    /// Whether they answer probes.
+    pub supports_probes: bool,
+    /// The fewest clocks that give a time while most of `nodes` are silent.
+    pub min_quorum_size: usize,
+    /// The longest median round trip to a range peer.
+    pub round_trip_us: u64,
+    pub settling_ms: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct DeadlineClock {
+    /// `None` until the node has joined a cluster.
+    sources: Option<ClockSources>,
+    readings: BTreeMap<NodeId, StoredReading>,
+    own_offset_ms: Option<i64>,
+    /// The monotonic time of the first [`Self::request_time`].
+    used_since_us: Option<u64>,
+    last_probe_us: Option<u64>,
+    needs_probe: bool,
+    estimate: Option<Estimate>,
+    /// Whether `estimate` rests on a majority of all sources, at present or earlier.
+    is_decided: bool,
+    /// Whether too few clocks have reported to repeat `estimate`.
+    is_outdated: bool,
+    last_majority: Option<Estimate>,
+    /// A majority of the clocks was read after this monotonic time, and was not ahead of `estimate`.
+    confirmed_since_us: u64,
+    /// The monotonic time of the last step or pause of an own clock.
+    disturbed_at_us: u64,
+    /// The length of the latest pause of the monotonic clock, and the monotonic time of its detection.
+    last_pause: (i64, u64),
+    /// The latest passed offset that no minority of slow clocks has lowered.
+    steady_offset_ms: Option<i64>,
+    /// The lowest start of a duration since the last step of most clocks.
+    first_start_ms: u64,
+    earlier_times: VecDeque<EarlierTime>,
+}
+
+fn add_offset(now_us: u64, offset_ms: i64) -> u64 {
+    (now_us / 1000).saturating_add_signed(offset_ms)
+}
+
+impl Estimate {
+    /// With silent nodes, one fast clock can set the present offset, and would extend a deadline by its error.
+    fn is_agreed(self) -> bool {
+        self.present_offset_ms <= self.passed_offset_ms.saturating_add(MAX_DRIFT_MS)
+    }
+}
+
+impl StoredReading {
+    fn is_recent(&self, now_us: u64) -> bool {
+        now_us <= self.reading.received_at_us + MAX_READING_AGE_US
+    }
+
+    fn get_min_offset_ms(&self) -> i64 {
+        self.reading.wall_offsets_ms.start().saturating_add(self.pause_ms)
+    }
+
+    fn get_max_offset_ms(&self) -> i64 {
+        // A pause is measured without the delivery of the frame that shows it.
+        let delivery_ms = if self.pause_ms > 0 { MAX_ROUND_TRIP_MS } else { 0 };
+        self.reading.wall_offsets_ms.end().saturating_add(self.pause_ms + delivery_ms)
+    }
+}
+
+/// The inputs.
+impl DeadlineClock {
+    /// Runs at each tick, after the [`Self::record_gossip`] of each range peer.
+    pub fn set_sources(&mut self, sources: ClockSources, now_us: u64) {
+        self.readings.retain(|node, _| sources.nodes.binary_search(node).is_ok());
+        self.earlier_times.retain(|time| now_us < time.settled_at_us);
+        self.sources = Some(sources);
+        self.update_estimate(now_us);
+    }
+
+    /// Takes the own clocks, whenever they advance.
+    #[inline]
+    pub fn record_own_time(&mut self, now: Time) {
+        let offset_ms = (now.wall_ms as i64).wrapping_sub((now.monotonic_us / 1000) as i64);
+        // A step of the wall clock looks like a pause of the monotonic one, which makes all readings too early.
+        if (self.own_offset_ms.replace(offset_ms))
+            .is_some_and(|previous_ms| previous_ms.abs_diff(offset_ms) > TOLERANCE_MS as u64)
+        {
+            (self.disturbed_at_us, self.needs_probe) = (now.monotonic_us, true);
+        }
+    }
+
+    /// Takes a time of the monotonic clock of `node` that has arrived at `now_us`. If that clock has run on without the
+    /// own one, this machine was suspended.
+    #[inline]
+    pub fn record_heartbeat(&mut self, node: NodeId, boot: BootId, sent_at_us: u64, now_us: u64) {
+        let Some(StoredReading { reading, pause_ms, .. }) = self.readings.get(&node) else {
+            return;
+        };
+        let offset_ms = (sent_at_us / 1000) as i64 - (now_us / 1000) as i64;
+        let added_ms = offset_ms - reading.max_monotonic_offset_ms - pause_ms;
+        if reading.boot == boot
+            && added_ms > TOLERANCE_MS
+            && now_us <= reading.received_at_us + MAX_READING_AGE_US
+        {
+            self.last_pause = (pause_ms + added_ms, now_us);
+            self.readings.values_mut().for_each(|stored| stored.pause_ms += added_ms);
+            (self.disturbed_at_us, self.needs_probe) = (now_us, true);
+            self.update_estimate(now_us);
+        }
+    }
+
+    /// Takes the latest gossip of `node`, which counts unless a probe has a recent answer.
+    pub fn record_gossip(&mut self, node: NodeId, reading: Reading, now_us: u64) {
+        let has_answer = |stored: &StoredReading| stored.is_probed && stored.is_recent(now_us);
+        if !self.readings.get(&node).is_some_and(has_answer) {
+            self.store_reading(node, reading, false);
+        }
+    }
+
+    /// Takes the answer of `node` to the probe from `probed_at_us`, with the times of its clocks.
+    pub fn record_answer(
+        &mut self,
+        (node, boot): (NodeId, BootId),
+        probed_at_us: u64,
+        time: Time,
+        now_us: u64,
+    ) {
+        self.record_heartbeat(node, boot, time.monotonic_us, now_us);
+        let subtract_time =
+            |time_ms: u64, own_ms: u64| (time_ms as i64).wrapping_sub(own_ms as i64);
+        let (probed_at_ms, now_ms) = (probed_at_us / 1000, now_us / 1000);
+        let mut offsets_ms =
+            subtract_time(time.wall_ms, now_ms)..=subtract_time(time.wall_ms, probed_at_ms);
+        // An answer that has waited would delay the expiries by that time.
+        if now_ms.saturating_sub(probed_at_ms) > MAX_ROUND_TRIP_MS as u64
+            && let Some(previous) = self.readings.get(&node)
+            && offsets_ms.contains(previous.reading.wall_offsets_ms.start())
+        {
+            offsets_ms = *previous.reading.wall_offsets_ms.start()..=*offsets_ms.end();
+        }
+        let reading = Reading {
+            boot,
+            requested_at_us: probed_at_us,
+            received_at_us: now_us,
+            wall_offsets_ms: offsets_ms,
+            max_monotonic_offset_ms: subtract_time(time.monotonic_us / 1000, probed_at_ms),
+        };
+        self.store_reading(node, reading, true);
+        self.update_estimate(now_us);
+    }
+
+    fn store_reading(&mut self, node: NodeId, reading: Reading, is_probed: bool) {
+        let is_newer = self.readings.get(&node).is_none_or(|stored| {
+            stored.reading.requested_at_us < reading.requested_at_us
+                || (is_probed && !stored.is_probed)
+        });
+        if is_newer && reading.requested_at_us >= self.last_pause.1 {
+            self.readings.insert(node, StoredReading { reading, is_probed, pause_ms: 0 });
+        }
+    }
+
+    /// Notes that this node needs the time of deadlines from now on.
+    #[inline]
+    pub fn request_time(&mut self, now_us: u64) {
+        if self.used_since_us.is_none() {
+            self.used_since_us = Some(now_us);
+            self.update_estimate(now_us);
+        }
+    }
+
+    /// Makes the node read the other clocks again, as early as the rate limit permits.
+    pub fn request_readings(&mut self) {
+        self.needs_probe = true;
+    }
+
+    /// Returns the monotonic time by which [`Self::take_probes`] must run.
+    pub fn get_next_probe_us(&self) -> u64 {
+        let is_probing = |sources: &&ClockSources| {
+            self.used_since_us.is_some() && sources.supports_probes && !sources.nodes.is_empty()
+        };
+        let Some(sources) = self.sources.as_ref().filter(is_probing) else { return u64::MAX };
+        let interval_us = match self.needs_probe {
+            true => sources.nodes.len() as u64 * MIN_PROBE_INTERVAL_PER_SOURCE_US,
+            false => PROBE_INTERVAL_US,
+        };
+        self.last_probe_us.map_or(0, |last_us| last_us + interval_us)
+    }
+
+    /// Returns the nodes to probe in this flush.
+    pub fn take_probes(&mut self, now_us: u64) -> &[NodeId] {
+        if now_us < self.get_next_probe_us() {
+            return &[];
+        }
+        (self.last_probe_us, self.needs_probe) = (Some(now_us), false);
+        self.sources.as_ref().map_or(&[], |sources| &sources.nodes)
+    }
+
+    fn update_estimate(&mut self, now_us: u64) {
+        let Some((sources, own_ms)) = self.sources.as_ref().zip(self.own_offset_ms) else { return };
+        let readings = Vec::from_iter(self.readings.values().filter(|r| r.is_recent(now_us)));
+        let (count, source_count) = (readings.len() + 1, sources.nodes.len() + 1);
+        // While most clocks are right, any half of them includes a right one.
+        let half_count = source_count.div_ceil(2);
+        let has_majority = self.used_since_us.is_some() && count >= half_count;
+        let min_count = if has_majority { half_count } else { sources.min_quorum_size };
+        let quorum_size = (count / 2 + 1).max(min_count);
+        self.is_outdated = count < quorum_size;
+        if self.is_outdated {
+            return;
+        }
+        let sort_offsets = |get_offset_ms: fn(&StoredReading) -> i64| {
+            let mut offsets_ms = Vec::from_iter(readings.iter().map(|&r| get_offset_ms(r)));
+            offsets_ms.push(own_ms);
+            offsets_ms.sort_unstable();
+            offsets_ms
+        };
+        let lower_ms = sort_offsets(StoredReading::get_min_offset_ms)[quorum_size - 1];
+        let upper_offsets_ms = sort_offsets(StoredReading::get_max_offset_ms);
+        let mut estimate = Estimate {
+            // One node's monotonic clock shows a pause, and must not end a duration alone.
+            passed_offset_ms: sort_offsets(|stored| *stored.reading.wall_offsets_ms.start())
+                [count - quorum_size],
+            present_offset_ms: own_ms.max(lower_ms).min(upper_offsets_ms[quorum_size - 1]),
+        };
+        let awaits_readings = count < source_count
+            && lower_ms > upper_offsets_ms[count - quorum_size].saturating_add(TOLERANCE_MS)
+            && self.used_since_us.is_some_and(|at_us| now_us < at_us + FIRST_ROUND_DURATION_US);
+        if has_majority && !awaits_readings {
+            self.last_majority = Some(estimate);
+        } else if let Some(last) = self.last_majority {
+            // The clocks that still report may be the wrong minority.
+            estimate.passed_offset_ms = estimate.passed_offset_ms.min(last.passed_offset_ms);
+            estimate.present_offset_ms = estimate.present_offset_ms.max(last.present_offset_ms);
+        }
+        let limit_ms = estimate.present_offset_ms.saturating_add(self.get_transit_ms());
+        let confirming = readings.iter().filter(|stored| stored.get_min_offset_ms() <= limit_ms);
+        let mut times_us = Vec::from_iter(confirming.map(|stored| stored.reading.requested_at_us));
+        times_us.push(now_us);
+        times_us.sort_unstable_by(|first, second| second.cmp(first));
+        self.confirmed_since_us = times_us.get(quorum_size - 1).copied().unwrap_or(0);
+        (self.estimate, self.is_decided) = (Some(estimate), self.last_majority.is_some());
+        // With silent nodes, one slow clock can set the passed offset. That is no step of most clocks.
+        if self.is_decided
+            && (estimate.is_agreed()
+                || self
+                    .steady_offset_ms
+                    .is_some_and(|steady_ms| estimate.passed_offset_ms > steady_ms))
+            && let Some(previous_ms) = self.steady_offset_ms.replace(estimate.passed_offset_ms)
+        {
+            self.detect_step(previous_ms, estimate.passed_offset_ms, now_us);
+        }
+    }
+
+    /// Takes a change of the offset that a majority of the clocks has reached.
+    fn detect_step(&mut self, previous_ms: i64, offset_ms: i64, now_us: u64) {
+        if previous_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64 {
+            return;
+        }
+        let (pause_ms, detected_at_us) = self.last_pause;
+        let is_recent = now_us <= detected_at_us + 2 * MAX_READING_AGE_US;
+        let previous_ms = previous_ms.saturating_add(if is_recent { pause_ms } else { 0 });
+        if previous_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64 {
+            return;
+        }
+        let first_start_ms = add_offset(now_us, offset_ms).saturating_sub(STEP_DURATION_MS);
+        let starts_ms = std::mem::replace(&mut self.first_start_ms, first_start_ms)
+            ..=add_offset(now_us, previous_ms).saturating_add(STEP_DURATION_MS);
+        if offset_ms > previous_ms && self.earlier_times.len() < MAX_EARLIER_TIME_COUNT {
+            let settling_ms = self.sources.as_ref().map_or(0, |sources| sources.settling_ms);
+            let settled_at_us = now_us.saturating_add(settling_ms.saturating_mul(1000));
+            self.earlier_times.push_back(EarlierTime {
+                starts_ms,
+                offset_ms: previous_ms,
+                settled_at_us,
+            });
+        }
+    }
+}
+
+/// The times.
+impl DeadlineClock {
+    /// Returns the time that a write usually takes to reach the replicas. A duration starts that much later, so that their
+    /// [measurements](crate::clock::durations) end with its deadline.
+    fn get_transit_ms(&self) -> i64 {
+        let round_trip_us = self.sources.as_ref().map_or(0, |sources| sources.round_trip_us);
+        (round_trip_us.div_ceil(1000) as i64).min(MAX_ROUND_TRIP_MS) * 3 / 4 + 1
+    }
+
+    /// Returns [`TimeBounds::latest_ms`] minus the monotonic time, by the best readings that the node has.
+    pub fn find_start_offset_ms(&self) -> Option<i64> {
+        Some(self.estimate?.present_offset_ms.saturating_add(self.get_transit_ms()))
+    }
+
+    /// Returns the Unix time by the best readings that the node has.
+    pub fn find_present_ms(&self, now_us: u64) -> Option<u64> {
+        Some(add_offset(now_us, self.estimate?.present_offset_ms))
+    }
+
+    /// Returns the times from which a new deadline is computed, unless the readings are insufficient or disagree.
+    pub fn find_time_bounds(&self, now_us: u64) -> Option<TimeBounds> {
+        let estimate = self.estimate.filter(|estimate| self.is_decided && estimate.is_agreed())?;
+        self.is_confirmed_since(self.disturbed_at_us).then_some(TimeBounds {
+            earliest_ms: add_offset(now_us, estimate.passed_offset_ms),
+            latest_ms: add_offset(now_us, self.find_start_offset_ms()?),
+        })
+    }
+
+    /// Returns a monotonic time after which a majority of the clocks has confirmed the time. That includes every earlier
+    /// suspension of this machine.
+    pub fn get_confirmation_time_us(&self) -> u64 {
+        self.confirmed_since_us
+    }
+
+    /// Returns whether [`Self::get_confirmation_time_us`] is at least `time_us`. A node without sources needs none.
+    pub fn is_confirmed_since(&self, time_us: u64) -> bool {
+        self.confirmed_since_us >= time_us
+            || self.sources.as_ref().is_some_and(|sources| sources.nodes.is_empty())
+    }
+
+    /// Returns the time that a majority of the clocks has reached.
+    pub fn find_passed_ms(&self, now_us: u64) -> Option<u64> {
+        let estimate = self.estimate.filter(|_| self.is_decided && !self.is_outdated)?;
+        Some(add_offset(now_us, estimate.passed_offset_ms))
+    }
+
+    /// Like [`Self::find_passed_ms`], without a forward step since the start of `deadline` that has not settled.
+    pub fn find_passed_ms_for(&self, deadline: Deadline, now_us: u64) -> Option<u64> {
+        let start_ms = deadline.unix_ms.saturating_sub(deadline.ttl_ms);
+        self.find_lowest_time_ms(|time| time.starts_ms.contains(&start_ms), now_us)
+    }
+
+    /// Like [`Self::find_passed_ms`], without any forward step that has not settled.
+    pub fn find_settled_ms(&self, now_us: u64) -> Option<u64> {
+        self.find_lowest_time_ms(|_| true, now_us)
+    }
+
+    fn find_lowest_time_ms(
+        &self,
+        is_selected: impl Fn(&&EarlierTime) -> bool,
+        now_us: u64,
+    ) -> Option<u64> {
+        let times = self.earlier_times.iter().filter(is_selected);
+        let times_ms = times.map(|time| add_offset(now_us, time.offset_ms));
+        Some(times_ms.fold(self.find_passed_ms(now_us)?, u64::min))
+    }
+}

@@ -1,0 +1,247 @@
+//! The time of deadlines under pauses, suspensions and wrong clocks.
+
+use epochkv_consensus::{NodeId, PinnedProtocol, RangeId};
+use epochkv_kv::{Expiry, ExpiryCondition, Lifetime, LifetimeOperation, WriteStatus};
+use epochkv_node::{CopyRequest, Request, Response};
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, TransactionKind};
+
+use super::expiry::*;
+use super::scripts::*;
+
+fn set_wall_offsets(time_ms: u64, nodes: impl IntoIterator<Item = u32>, offset_ms: i64) -> Script {
+    let set_offset = |node| create_script(time_ms, Action::SetWallOffset(NodeId(node), offset_ms));
+    nodes.into_iter().flat_map(set_offset).collect()
+}
+
+fn list_write_statuses(report: &RunReport) -> Vec<WriteStatus> {
+    let statuses = report.scripted_responses.iter().filter_map(|response| match response {
+        Some(Response::Write(result)) => Some(result.status),
+        _ => None,
+    });
+    statuses.collect()
+}
+
+/// Each triple of adjacent nodes is fast in one run, so that one of them is the majority of the key's range.
+#[test]
+fn three_fast_clocks_of_ten_shorten_no_duration() {
+    for first_node in 0..10 {
+        for (offset_ms, restarts) in [(12_000, false), (3_600_000, true)] {
+            let nodes = [0, 1, 2].map(|index| (first_node + index) % 10 + 1);
+            let script = [
+                send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(25_000)),
+                set_wall_offsets(9_000, nodes, offset_ms),
+                inject_fault(9_001, &nodes[..if restarts { 3 } else { 0 }], NodeFault::Kill, 300),
+                poll_key("lock", 16_000..32_000),
+            ];
+            let scenario = create_leg_scenario(LEADER, &script).with_delmora_regions(2);
+            assert_change_time(&run_passing_scenario(scenario), None, 30_000..31_500);
+        }
+    }
+}
+
+/// Node 5 takes the requests. It restarts with the other nodes of its region, whose clocks answer first.
+#[test]
+fn wrong_region_changes_no_deadline_in_a_full_mesh_or_a_grid() {
+    for (overlay_width, offset_ms) in [(16, 600_000), (16, -600_000), (2, 600_000), (2, -600_000)] {
+        let region = [2, 5, 8, 11, 14, 17];
+        let script = [
+            set_wall_offsets(CREATION_MS, region, offset_ms),
+            inject_fault(CREATION_MS + 1, &region, NodeFault::Kill, 300),
+            send_expiring_put(12_000, Expiry::from_ttl_ms(3_000)),
+            poll_key("lock", 14_000..17_000),
+        ];
+        let mut scenario = create_leg_scenario(LEADER, &script);
+        scenario.machine_regions = (0..18).map(|index| index % 3).collect();
+        (scenario.initial_node_count, scenario.settings.overlay_width) = (18, overlay_width);
+        (0..3).for_each(|region| scenario.delays_us[region][region] = 250);
+        assert_change_time(&run_passing_scenario(scenario), None, 15_000..15_600);
+    }
+}
+
+/// Most members of the configuration log are down when node 5 restarts.
+#[test]
+fn restarted_node_sets_deadlines_without_the_configuration_log() {
+    let script = [
+        inject_fault(CREATION_MS, &[1, 2, 3], NodeFault::Kill, 20_000),
+        inject_fault(CREATION_MS, &[5], NodeFault::Kill, 300),
+        send_expiring_put(10_000, Expiry::from_ttl_ms(3_000)),
+        poll_key("lock", 12_000..15_000),
+    ];
+    let scenario = create_idle_scenario(LEADER, &script).with_delmora_regions(2);
+    let scenario = Scenario { transactions: vec![TransactionKind::Hold], ..scenario };
+    assert_change_time(&run_passing_scenario(scenario), None, 13_000..14_500);
+}
+
+#[test]
+fn duration_after_a_step_of_all_clocks_ends_on_time() {
+    for offset_ms in [-300_000, 300_000] {
+        let script = [
+            set_wall_offsets(4_000, 1..=5, offset_ms),
+            send_expiring_put(10_000, Expiry::from_ttl_ms(3_000)),
+            poll_key("lock", 11_000..15_000),
+        ];
+        assert_change_time(&run_script(LEADER, &script), None, 13_000..13_500);
+    }
+}
+
+#[test]
+fn duration_keeps_its_time_through_a_forward_step_of_all_clocks() {
+    for step_ms in [CREATION_MS + 1_000, CREATION_MS + 5_000] {
+        let script = [
+            send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(15_000)),
+            set_wall_offsets(step_ms, 1..=5, 300_000),
+            poll_key("lock", 6_000..22_000),
+        ];
+        assert_change_time(&run_script(LEADER, &script), None, 20_000..20_600);
+    }
+}
+
+#[test]
+fn duration_after_a_pause_or_a_partition_of_its_origin_ends_on_time() {
+    let partition = [
+        cut_links(7_000, &[5], &[1, 2, 3, 4], 3_000),
+        cut_links(7_000, &[1, 2, 3, 4], &[5], 3_000),
+    ];
+    for fault in [inject_fault(7_000, &[5], NodeFault::Pause, 3_000), partition.concat()] {
+        for put_ms in [10_500, 11_500] {
+            let script = [
+                fault.clone(),
+                send_expiring_put(put_ms, Expiry::from_ttl_ms(2_000)),
+                poll_key("lock", put_ms + 1_500..put_ms + 7_000),
+            ];
+            assert_change_time(&run_script(LEADER, &script), None, put_ms + 2_000..put_ms + 2_700);
+        }
+    }
+}
+
+/// The key has 12 s left at [`RESUME_MS`].
+#[test]
+fn conditions_on_a_duration_compare_the_true_times() {
+    use ExpiryCondition::{Earlier, Later};
+    let pause = inject_fault(RESUME_MS - 8_000, &[5], NodeFault::Pause, 8_000);
+    for (fault, delay_ms) in [(pause, 500), (pause_machine(8_000), 1)] {
+        for (condition, ttl_ms, is_met) in [
+            (Later, 16_000, true),
+            (Later, 8_000, false),
+            (Earlier, 16_000, false),
+            (Earlier, 8_000, true),
+        ] {
+            let expiry = Expiry::from_ttl_ms(ttl_ms);
+            let change =
+                LifetimeOperation::SetExpiry { expiry, condition, returns_previous: false };
+            let script = [
+                send_expiring_put(
+                    CREATION_MS,
+                    Expiry::from_ttl_ms(RESUME_MS + 12_000 - CREATION_MS),
+                ),
+                fault.clone(),
+                send_write(RESUME_MS + delay_ms, "lock", change),
+                poll_key("lock", RESUME_MS + 5_000..RESUME_MS + 5_100),
+            ];
+            let expected = if is_met { WriteStatus::Applied } else { WriteStatus::ConditionFailed };
+            let statuses = list_write_statuses(&run_script(LEADER, &script));
+            assert!(
+                statuses[3..] == [expected],
+                "Response at the end: {statuses:?} for {condition:?} {ttl_ms}"
+            );
+        }
+    }
+}
+
+/// The stored deadline is 12 s after [`RESUME_MS`] until its correction, and the duration ends after 20 s.
+fn postpone_early_deadline() -> RunReport {
+    let (expiry, condition) = (Expiry::from_ttl_ms(15_000), ExpiryCondition::Later);
+    let change = LifetimeOperation::SetExpiry { expiry, condition, returns_previous: false };
+    let script = [
+        pause_machine(8_000),
+        send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(20_000)),
+        send_write(RESUME_MS + 1_500, "lock", change),
+        poll_key("lock", RESUME_MS + 14_000..RESUME_MS + 23_000),
+    ];
+    run_script(LEADER, &script)
+}
+
+#[test]
+fn later_deadline_shortens_no_duration_that_started_after_a_suspension() {
+    assert_change_time(&postpone_early_deadline(), None, RESUME_MS + 20_000..RESUME_MS + 22_000);
+}
+
+/// A known issue: the condition is evaluated on the stored deadline.
+#[test]
+#[should_panic(expected = "the condition has [Applied]")]
+fn condition_compares_the_true_end_of_a_duration_that_started_after_a_suspension() {
+    let statuses = &list_write_statuses(&postpone_early_deadline())[3..];
+    assert!(statuses == [WriteStatus::ConditionFailed], "the condition has {statuses:?}");
+}
+
+/// The holds are divided among all members, so the resumed one expires some.
+#[test]
+fn long_suspension_of_a_member_delays_no_expiry() {
+    let script = [
+        (0..16).flat_map(|index| create_hold(CREATION_MS, index, 32_000)).collect(),
+        inject_fault(10_000, &[2], NodeFault::Freeze, 20_000),
+        poll_key("leg/1", 35_000..44_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), Some(CAPACITY), 37_000..37_700);
+}
+
+/// All nodes restart before they have compared their measurements, and three of them then copy the key.
+#[test]
+fn restart_extends_no_duration_in_later_copies() {
+    let wipes = (1..=3).flat_map(|node| {
+        inject_fault(16_000 + 4_000 * u64::from(node), &[node], NodeFault::Wipe, 100)
+    });
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(30_000)),
+        inject_fault(CREATION_MS + 1_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 6_000),
+        wipes.collect(),
+        poll_key("lock", 33_000..44_000),
+    ];
+    let scenario = create_leg_scenario(PinnedProtocol::Timestamp, &script);
+    assert_change_time(&run_passing_scenario(scenario), None, 35_000..35_700);
+}
+
+/// The copies precede the correction of the long suspension, and the short one gets none.
+#[test]
+fn copy_for_a_backup_has_the_end_of_a_duration_that_started_after_a_suspension() {
+    for (stop_ms, copy_delay_ms) in [(8_000, 1_500), (400, 150), (400, 5_000)] {
+        let copies = (1..=5).flat_map(|node| {
+            (1..=4).flat_map(move |range| {
+                let request = Request::Copy(CopyRequest { range: RangeId(range), is_point: false });
+                create_script(
+                    RESUME_MS + copy_delay_ms,
+                    Action::SendMeasured(NodeId(node), request),
+                )
+            })
+        });
+        let put = send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(20_000));
+        // Its deadline has the Unix time at which the other duration ends.
+        let reference = create_hold(CREATION_MS, 0, RESUME_MS + 20_000 - CREATION_MS);
+        let report =
+            run_script(LEADER, &[reference, pause_machine(stop_ms), put, copies.collect()]);
+        let (mut ends_ms, mut expected_ms) = (Vec::new(), 0);
+        for response in &report.scripted_responses {
+            let Some(Response::Copy(copy)) = response else { continue };
+            for item in copy.store.iter_backup_items() {
+                match copy
+                    .measured_ends
+                    .correct_item(item)
+                    .record
+                    .find_key_state()
+                    .map(|state| state.lifetime)
+                {
+                    Some(Lifetime::Expiring(deadline)) => ends_ms.push(deadline.unix_ms),
+                    Some(Lifetime::Hold(deadline)) => expected_ms = deadline.unix_ms,
+                    _ => {}
+                }
+            }
+        }
+        // The reference includes the transit time of 16 ms.
+        let is_on_time = |end_ms| (expected_ms - 16..expected_ms + 1_500).contains(end_ms);
+        assert!(ends_ms.len() >= 4, "only {} copies have the key", ends_ms.len());
+        assert!(
+            ends_ms.iter().all(is_on_time),
+            "Response at the end: {ends_ms:?}, expected {expected_ms}"
+        );
+    }
+}
