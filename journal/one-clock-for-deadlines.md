@@ -46,6 +46,8 @@ which the records of 0.4.0 lack. So they are by deadline.
   deletion of an overdue key. Treating the key as absent would end a measured duration early.
 - **Looking up only a key's exact deadline lost a protection by accident.** `GT` could replace an early deadline by one that precedes the true end. Its measurement now includes the earlier ones.
 - **The new clock hid the simulator's suspensions.** Queued heartbeats showed the pause before the first request, so no deadline was early, and an expected failure passed. The scripts now lose the frames until 10 ms after the pause.
+- **`bookings_keep_their_latency_while_all_holds_of_a_rush_expire` failed with a p99 of 932 ms.** The pacing spreads the first holds of a burst over 250 ms, but selects them before their deadline, so they all started in one cycle.
+  That made a node silent in 2 of 20 seeds, the test's among them. They now keep their spacing: 0 of 20, with a median p99 of 364 instead of 393 ms and a worst one of 481 ms. The rate in 0.4.0 was not measured.
 
 ## Cost
 

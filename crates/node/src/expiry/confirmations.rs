@@ -46,6 +46,7 @@ struct Candidate {
     range: RangeId,
     entry: ExpiringKey,
     purpose: Purpose,
+    /// The earliest monotonic time of the decision.
     start_us: u64,
     /// For each member that has answered, a time of this node's monotonic clock by which its measurement ends.
     ends_us: Vec<(NodeId, u64)>,
@@ -217,7 +218,7 @@ impl Confirmations {
                         queries.entry(member).or_default().push(query.clone());
                     }
                 }
-                let waited_us = now_us - candidate.start_us;
+                let waited_us = now_us.saturating_sub(candidate.start_us);
                 match (candidate.find_majority_end_us(members), candidate.purpose) {
                     (None, _) if waited_us < MAJORITY_TIMEOUT_US => continue,
                     (None, Purpose::Expiry) => {}
@@ -228,8 +229,9 @@ impl Confirmations {
                         let Some(passed_ms) = find_passed_ms(&state, context) else { continue };
                         let delay_ms = (candidate.entry.deadline_ms + EXPIRY_DELAY_MS)
                             .saturating_sub(passed_ms);
-                        let start_us =
-                            end_us.max(now_us.saturating_add(delay_ms.saturating_mul(1000)));
+                        let start_us = end_us
+                            .max(candidate.start_us)
+                            .max(now_us.saturating_add(delay_ms.saturating_mul(1000)));
                         if start_us > now_us {
                             if start_us < candidate.next_query_us {
                                 self.visits.push(Reverse((start_us, token)));

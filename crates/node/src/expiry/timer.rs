@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 use super::TIMER_TOKEN_FLAG;
 use super::confirmations::{Confirmations, Decision, Purpose, find_current_state};
 use super::pacing::HoldPacing;
-use crate::clock::durations::MAX_EARLY_KEY_COUNT;
+use crate::clock::durations::{EXPIRY_DELAY_MS, MAX_EARLY_KEY_COUNT};
 use crate::context::NodeContext;
 use crate::range::RangeTable;
 use crate::range::durations::compare_measurements;
@@ -132,7 +132,10 @@ impl ExpiryTimer {
             for (range, key) in
                 self.pacing.take_holds(MAX_RUN_REQUEST_COUNT, delay_ms, passed_ms, now_us)
             {
-                self.confirmations.add_key(range, key, Purpose::Expiry, now_us);
+                // The first holds of a burst would otherwise wait for their common deadline, and start in one cycle.
+                let is_paced = self.pacing.get_waiting_count() > 0 && key.deadline_ms > passed_ms;
+                let delay_us = if is_paced { (LOOKAHEAD_MS + EXPIRY_DELAY_MS) * 1000 } else { 0 };
+                self.confirmations.add_key(range, key, Purpose::Expiry, now_us + delay_us);
             }
             (self.horizon_ms, self.last_run_us) = (horizon_ms, now_us);
         }
