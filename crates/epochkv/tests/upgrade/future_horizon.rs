@@ -45,7 +45,7 @@ async fn upgrade_with_clocks_that_are_briefly_behind_applies_nothing_twice() {
     state_fast_clocks(&cluster, 0).await;
     cluster.restart_nodes(-YEAR_S).await;
     tokio::time::sleep(JUMP_DURATION).await;
-    assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 5);
+    assert_eq!(cluster.run_successfully("cluster status")["cluster_version"], 6);
     cluster.set_all_offsets(cluster.offset_s + YEAR_S);
     assert_booking_has_expired(&cluster, "2");
 }

@@ -124,10 +124,11 @@ async fn previous_release_is_refused_after_the_rise(previous: Release) {
     cluster.wipe_nodes(&[node]).await.unwrap();
     cluster.set_binary(&previous.get_binary()).await.unwrap();
     cluster.start_nodes(&[node]).await.unwrap();
+    let oldest_version = if old_version == ClusterVersion::V4 { 1 } else { 4 };
     common::wait_until("the node has logged why it cannot join", async || {
         let log = std::fs::read_to_string(cluster.get_layout().get_log_path(node)).unwrap();
         log.contains(&format!(
-            "the sender has cluster version 6, and this node supports 1 to {old_version}"
+            "the sender has cluster version 6, and this node supports {oldest_version} to {old_version}"
         ))
     })
     .await;
