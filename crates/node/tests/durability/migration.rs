@@ -90,7 +90,7 @@ fn frame_below_version_4_is_refused_unless_its_sender_has_no_cluster() {
     for version in 1..=3 {
         let error = handle_probe(&[version, 1, 1]).unwrap_err().to_string();
         assert!(
-            error.contains(&format!("version {version}, and this node supports 4 to 5")),
+            error.contains(&format!("version {version}, and this node supports 4 to 6")),
             "{error}"
         );
     }
