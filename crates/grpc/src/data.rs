@@ -37,6 +37,7 @@ impl DataService {
             &grant,
             self.gate.context.node.get_request_id_time_ms(),
             self.gate.context.requires_request_ids,
+            self.gate.context.node.get_cluster_version(),
         )?;
         let node = &self.gate.context.node;
         if deadline.has_passed() {

@@ -8,7 +8,7 @@ use epochkv_client::{Refusal, Reply};
 use epochkv_consensus::KeyInterval;
 use epochkv_frontend::read_ahead::skip_empty_ranges;
 use epochkv_kv::{Deadline, HoldAction, Lifetime, MAX_KEY_SIZE, ReadResult, Scan, ScanPage};
-use epochkv_node::{Request, Response};
+use epochkv_node::{ClusterVersion, Request, Response};
 use epochkv_platform::{AccessError, Grant, Role};
 use epochkv_runtime::{Awaited, ClientMemory, NodeHandle};
 
@@ -30,6 +30,7 @@ pub fn prepare_request(
     grant: &Grant,
     unix_ms: u64,
     requires_request_ids: bool,
+    cluster_version: ClusterVersion,
 ) -> Result<PreparedRequest, Refusal> {
     let operation = operation.ok_or_else(|| Refusal::invalid("operation is not set"))?;
     // A restore is idempotent without an ID.
@@ -50,7 +51,17 @@ pub fn prepare_request(
     let request = match request {
         epochkv_client::Request::Get(key) => Request::Get(key),
         epochkv_client::Request::Write(command) => Request::Write(command),
-        epochkv_client::Request::Transaction(transaction) => Request::Transaction(transaction),
+        epochkv_client::Request::Transaction(mut transaction) => {
+            if let Some(keys) = grant.find_allowed_keys()
+                && cluster_version >= ClusterVersion::V6
+            {
+                transaction
+                    .operations
+                    .iter_mut()
+                    .for_each(|item| item.operation.restrict_legs(keys));
+            }
+            Request::Transaction(transaction)
+        }
         epochkv_client::Request::Hold(request) => {
             Request::Hold(Box::new(request), grant.find_allowed_keys().cloned().map(Box::new))
         }

@@ -267,6 +267,7 @@ impl Session {
         let (serving, unix_ms) =
             (self.gate.check_serving(), self.gate.context.node.get_request_id_time_ms());
         let requires_request_ids = self.gate.context.requires_request_ids;
+        let cluster_version = self.gate.context.node.get_cluster_version();
         let mut submissions = Vec::with_capacity(request_count);
         for (index, request) in batch.requests.into_iter().enumerate() {
             let request_size = get_request_size(&request);
@@ -276,9 +277,9 @@ impl Session {
                 true => serving.clone(),
                 false => Err(create_memory_refusal(size)),
             };
-            match admission
-                .and_then(|()| prepare_request(operation, &grant, unix_ms, requires_request_ids))
-            {
+            match admission.and_then(|()| {
+                prepare_request(operation, &grant, unix_ms, requires_request_ids, cluster_version)
+            }) {
                 Err(refusal) => {
                     if is_restore && refusal.reason == RefusalReason::PermissionDenied {
                         let operator =

@@ -188,6 +188,14 @@ enum EncodedReadResult<Value> {
 }
 
 impl ReadResult {
+    /// Removes the legs from the value of a hold, as every answer to a client does.
+    #[inline]
+    pub fn hide_hold_value(&mut self) {
+        if let Some(value) = self.value.as_mut().filter(|_| self.lifetime.is_hold()) {
+            value.truncate(crate::Hold::strip_legs(value).len());
+        }
+    }
+
     /// Returns the state of a key without a deadline.
     pub fn new(value: Option<Bytes>, version: u64) -> Self {
         Self { value, version, lifetime: Lifetime::Unlimited }

@@ -5,11 +5,14 @@ use bytes::Bytes;
 use crate::key_state::KeyState;
 use crate::lifetime::evaluate_lifetime_operation;
 use crate::payload::{
-    Addition, BatchView, Change, ConditionView, OperationView, PartOperationView, create_view,
+    Addition, BatchView, Change, ConditionView, OperationView, PartOperationView, PartView,
+    create_view,
 };
 use crate::queue::StoredResult;
 use crate::records::{KeyRecord, parse_counter};
-use crate::{Lifetime, MAX_VALUE_SIZE, Operation, ReadResult, WriteResult, WriteStatus};
+use crate::{
+    Lifetime, LifetimeOperation, MAX_VALUE_SIZE, Operation, ReadResult, WriteResult, WriteStatus,
+};
 
 /// Holds a new value that is not in the payload.
 #[derive(Default)]
@@ -18,18 +21,29 @@ pub(crate) struct ValueBuffer {
     bytes: Vec<u8>,
 }
 
-/// Returns the result of `change` on `state`, and the new state if it changes the key.
+/// Returns the result of `change` on `state`, and the new state if it changes the key. With `hides_hold`, only the
+/// operations on holds see the legs of one.
 #[inline]
 pub(crate) fn evaluate_change<'a>(
     change: &Change<'a>,
-    state: KeyRecord,
+    hides_hold: bool,
+    mut state: KeyRecord,
     stamp_s: u32,
     buffer: &'a mut ValueBuffer,
 ) -> (WriteResult, Option<KeyRecord<'a>>) {
+    if state.lifetime.is_hold()
+        && hides_hold
+        && !matches!(change, Change::Lifetime(operation) if operation.needs_hold_value())
+    {
+        state.value = state.get_visible_value();
+    }
     let mut result = describe_state(WriteStatus::Applied, state);
     let mut lifetime = Lifetime::Unlimited;
     let value = match change {
         Change::Lifetime(operation) => {
+            if let LifetimeOperation::ReturnUnits { amount } = **operation {
+                return return_units(amount, state, stamp_s, buffer);
+            }
             return evaluate_lifetime_operation(operation, state, stamp_s, &mut buffer.bytes);
         }
         Change::Guard => return (result, None),
@@ -72,6 +86,20 @@ pub(crate) fn evaluate_change<'a>(
     (result, Some(KeyRecord { lifetime, ..record }))
 }
 
+#[inline(never)]
+fn return_units<'a>(
+    amount: u32,
+    state: KeyRecord,
+    stamp_s: u32,
+    buffer: &'a mut ValueBuffer,
+) -> (WriteResult, Option<KeyRecord<'a>>) {
+    let addition = Addition { delta: amount.into(), min: None, max: None, if_present: true };
+    let (result, record) = evaluate_change(&Change::Add(addition), true, state, stamp_s, buffer);
+    let status =
+        if result.status == WriteStatus::Overflow { result.status } else { WriteStatus::Applied };
+    (WriteResult { status, ..result }, record)
+}
+
 impl Operation {
     /// Applies this [key operation](Self::is_key_operation) to a copy of a key's `state`, and returns the result that a
     /// replica would give.
@@ -80,7 +108,7 @@ impl Operation {
         let OperationView::Change(change) = create_view(self, &mut payload).operation else {
             panic!("{self:?} is no key operation");
         };
-        let (result, record) = evaluate_change(&change, (&*state).into(), 0, &mut buffer);
+        let (result, record) = evaluate_change(&change, true, (&*state).into(), 0, &mut buffer);
         if let Some(record) = record {
             *state = record.into();
         }
@@ -88,21 +116,21 @@ impl Operation {
     }
 }
 
-/// Gives the result of each of a part's `operations` on `state` to `visit_result`. Returns their summary, whose status says
+/// Gives the result of each operation of `part` on `state` to `visit_result`. Returns their summary, whose status says
 /// whether every required one has succeeded, and the state after all that have, if that differs from `state`.
 #[inline]
 pub(crate) fn evaluate_part(
-    operations: &[PartOperationView],
+    part: &PartView,
     state: &KeyState,
     mut visit_result: impl FnMut(WriteResult),
 ) -> (WriteResult, Option<KeyState>) {
     let mut summary = describe_state(WriteStatus::Applied, state.as_record());
     let (mut new_state, mut buffer) = (None::<KeyState>, ValueBuffer::default());
-    for PartOperationView { change, is_required } in operations {
+    for PartOperationView { change, is_required } in &part.operations {
         // Each operation starts from the version before the part, so that they raise it by 1 together.
         let current =
             KeyRecord { version: state.version, ..new_state.as_ref().unwrap_or(state).as_record() };
-        let (result, record) = evaluate_change(change, current, 0, &mut buffer);
+        let (result, record) = evaluate_change(change, part.hides_hold, current, 0, &mut buffer);
         if let Some(record) = record {
             new_state = Some(new_state.as_ref().unwrap_or(state).create_successor(record));
         }

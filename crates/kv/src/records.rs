@@ -98,6 +98,14 @@ impl From<KeyRecord<'_>> for ReadResult {
 }
 
 impl<'a> KeyRecord<'a> {
+    /// Returns the value that clients get. That of a hold lacks the legs, which name keys that their token may not cover.
+    #[inline]
+    pub fn get_visible_value(&self) -> Option<&'a [u8]> {
+        self.value.map(
+            |value| if self.lifetime.is_hold() { crate::Hold::strip_legs(value) } else { value },
+        )
+    }
+
     pub fn new(stamp_s: u32, version: u64, value: Option<&'a [u8]>) -> Self {
         Self { stamp_s, version, value, timestamp: None, lifetime: Lifetime::Unlimited }
     }

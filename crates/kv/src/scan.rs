@@ -28,7 +28,8 @@ impl ScanPage {
     pub fn replace_states(self, scan: &Scan, states: Vec<(Bytes, ReadResult)>) -> Self {
         let mut merged =
             BTreeMap::from_iter(self.entries.into_iter().map(|entry| (entry.key.clone(), entry)));
-        for (key, state) in states {
+        for (key, mut state) in states {
+            state.hide_hold_value();
             match state.value.map(|value| if scan.omits_values { Bytes::new() } else { value }) {
                 Some(value) => {
                     merged.insert(key.clone(), ScanEntry { key, value, version: state.version })

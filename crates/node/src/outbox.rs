@@ -13,7 +13,10 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn push_response(&mut self, call_id: u64, response: Response, release: Release) {
+    pub fn push_response(&mut self, call_id: u64, mut response: Response, release: Release) {
+        if let Response::Get(state) = &mut response {
+            state.hide_hold_value();
+        }
         match release {
             Release::Immediately => self.outputs.responses.push((call_id, response)),
             Release::AfterSync => self.batch.responses.push((call_id, response)),

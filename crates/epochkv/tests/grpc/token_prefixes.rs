@@ -7,6 +7,7 @@ use epochkv_api::{KeyInterval, OperatorCommand, WatchTarget};
 use epochkv_client::RefusalReason::PermissionDenied;
 use epochkv_client::{AdminClient, Client, ClientOptions, Error, Scan, WriteStatus, proto};
 use epochkv_consensus::NodeId;
+use epochkv_kv::{Condition, Operation};
 use epochkv_local_cluster::LocalCluster;
 use epochkv_platform::security::{Role, TOKEN_FILE_NAME};
 use futures::TryStreamExt;
@@ -151,6 +152,79 @@ async fn release_cannot_change_a_counter_outside_the_prefixes() {
     fixture.assert_value("secret/seats", "8").await;
     fixture.owner.release_hold("cart/1", hold_id).await.unwrap();
     fixture.assert_value("secret/seats", "10").await;
+}
+
+#[tokio::test]
+async fn hold_with_a_counter_outside_the_prefixes_cannot_be_confirmed_or_extended() {
+    let fixture = Fixture::start().await;
+    let (client, owner) = (&fixture.client, &fixture.owner);
+    for (key, leg, expected) in [
+        ("cart/wide", "secret/seats", WriteStatus::HoldMismatch),
+        ("cart/narrow", "shop/seats", WriteStatus::Applied),
+    ] {
+        let [first, second] = [1, 2].map(|index| Bytes::from(format!("{key}/{index}")));
+        for key in [&first, &second] {
+            owner.create_hold(key.clone(), key.clone(), [(leg, 1)], HOLD_TTL).await.unwrap();
+        }
+        let extension = client.extend_hold(first.clone(), first.clone(), 2 * HOLD_TTL);
+        assert_eq!(extension.await.unwrap().status, expected, "{key}");
+        let confirm = |client: &Client| {
+            let (client, key) = (client.clone(), first.clone());
+            async move { client.confirm_hold(key.clone(), key).with_request_id("end").await }
+        };
+        assert_eq!(confirm(client).await.unwrap().status, expected, "{key}");
+        assert_eq!(confirm(owner).await.unwrap().status, expected, "the retry with another token");
+        let booking =
+            client.transact().confirm_hold(second.clone(), second.clone()).put("shop/b", "1");
+        let failure = booking.await.unwrap().iter_failures().next();
+        assert_eq!(failure.map_or(WriteStatus::Applied, |(_, status)| status), expected, "{key}");
+        for key in [first, second] {
+            let is_open = owner.get_hold(key).await.unwrap().is_some();
+            assert_eq!(is_open, expected != WriteStatus::Applied);
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_read_shows_the_counters_of_a_hold() {
+    let fixture = Fixture::start().await;
+    let (client, expected) = (&fixture.client, Some(Bytes::from("\x02id")));
+    let start_watch = || client.watch(WatchTarget::Prefix("cart/".into()), None);
+    let mut earlier_watch = start_watch();
+    while !earlier_watch.receive_update().await.unwrap().is_caught_up {}
+    fixture.owner.create_hold("cart/1", "id", [("secret/seats", 1)], HOLD_TTL).await.unwrap();
+    // The first round finds the hold in its key's queue, and the second in the store.
+    for mut watch in [earlier_watch, start_watch()] {
+        assert_eq!(client.get("cart/1").await.unwrap().value, expected);
+        assert_eq!(client.get_many(["cart/1", "shop/seats"]).await.unwrap()[0].value, expected);
+        let entries: Vec<_> = client.scan_prefix(b"cart/").try_collect().await.unwrap();
+        assert_eq!(Some(entries[0].value.clone()), expected);
+        for other_key in ["cart/1", "shop/other"] {
+            let delete = Operation::Delete { condition: Condition::Always };
+            let operations =
+                [("cart/1", Operation::Get), (other_key, delete)].map(|(key, operation)| {
+                    epochkv_kv::TransactionOperation {
+                        key: key.into(),
+                        operation,
+                        is_required: false,
+                    }
+                });
+            let transaction = epochkv_kv::Transaction {
+                request_id: client.create_request_id(60),
+                operations: operations.into(),
+                returns_values: true,
+            };
+            let reply = client.execute(epochkv_client::Request::Transaction(transaction)).await;
+            let Ok(epochkv_client::Reply::Transaction(result)) = reply else { panic!("{reply:?}") };
+            assert_eq!(result.operations[0].find_exact().unwrap().previous_value, expected);
+        }
+        let event = loop {
+            if let Some(event) = watch.receive_update().await.unwrap().events.pop() {
+                break event;
+            }
+        };
+        assert_eq!(event.value, expected);
+    }
 }
 
 #[tokio::test]

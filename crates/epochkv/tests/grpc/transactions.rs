@@ -144,3 +144,25 @@ async fn malformed_unary_requests_are_refused() {
     assert_refused(stub.hold(request).await, Invalid, "request_id");
     assert_eq!(connect_client(&cluster, None).await.get("key").await.unwrap().version, 0);
 }
+
+#[tokio::test]
+async fn release_that_would_overflow_a_counter_fails_and_keeps_the_hold() {
+    let cluster = crate::common::start_cluster(1).await;
+    let client = crate::common::connect_client(&cluster, None).await;
+    let keys = ["leg/0", "leg/1", "leg/2", "leg/3"];
+    for key in keys {
+        client.put(key, "10").await.unwrap();
+    }
+    let ttl = std::time::Duration::from_secs(600);
+    client.create_hold("hold", "id", keys.map(|key| (key, 4)), ttl).await.unwrap();
+    client.delete("leg/0").await.unwrap();
+    client.put("leg/1", "closed").await.unwrap();
+    client.put("leg/2", i64::MAX.to_string()).await.unwrap();
+    let result = client.release_hold("hold", "id").await.unwrap();
+    assert_eq!((result.status, result.failed_leg_index), (WriteStatus::Overflow, Some(2)));
+    client.add("leg/2", -4).await.unwrap();
+    assert_eq!(client.release_hold("hold", "id").await.unwrap().status, WriteStatus::Applied);
+    let values = client.get_many(keys).await.unwrap().into_iter().map(|result| result.value);
+    let expected = ["closed".into(), i64::MAX.to_string().into(), "10".into()].map(Some);
+    assert_eq!(Vec::from_iter(values), [&[None], &expected[..]].concat());
+}

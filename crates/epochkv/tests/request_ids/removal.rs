@@ -340,3 +340,13 @@ async fn ids_of_transactions_that_have_just_been_acknowledged_are_selected() {
     let removed = cluster.run_successfully("request-id remove --all --any-age");
     assert_eq!(removed["selected_id_count"], 10);
 }
+
+#[tokio::test]
+async fn retry_of_a_sold_out_hold_is_expired_once_the_record_of_its_counter_is_removed() {
+    let cluster = TestCluster::start(1, &[]).await;
+    cluster.run_successfully("put voyage/17 1");
+    let line = "hold create hold/7 voyage/17 2 --ttl 1h --request-id booking";
+    assert_eq!(cluster.run_line(line).1["status"], "out_of_bounds");
+    cluster.run_successfully("request-id remove --prefix voyage/ --any-age");
+    assert_eq!(cluster.run_line(line).1["status"], "id_expired");
+}

@@ -11,8 +11,13 @@ fn convert_hold_id(hold_id: &[u8]) -> u64 {
 }
 
 fn convert_read_value(result: &kv::ReadResult) -> Option<Value> {
-    match kv::Hold::from_state(result) {
-        Some((hold, _)) => Some(Value::Hold(convert_hold_id(&hold.hold_id))),
+    match result
+        .value
+        .as_deref()
+        .filter(|_| result.lifetime.is_hold())
+        .and_then(kv::Hold::find_encoded_id)
+    {
+        Some(hold_id) => Some(Value::Hold(convert_hold_id(hold_id))),
         None => result.value.as_deref().map(Value::from_bytes),
     }
 }

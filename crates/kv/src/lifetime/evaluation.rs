@@ -67,6 +67,13 @@ fn compute_content<'a>(
         &LifetimeOperation::ValidateRead { version, .. } => {
             return require(version == state.version, WriteStatus::ConditionFailed).map(|()| None);
         }
+        LifetimeOperation::OnCoveredHold { operation, allowed_keys } => {
+            let is_covered = Hold::from_state(&state.into())
+                .is_none_or(|(hold, _)| hold.has_only_legs_in(allowed_keys));
+            require(is_covered, WriteStatus::HoldMismatch)?;
+            return compute_content(operation, state);
+        }
+        LifetimeOperation::ReturnUnits { .. } => unreachable!("evaluate_change handles a return"),
         LifetimeOperation::ConfirmHold { hold_id } => {
             check_hold_id(hold_id, state)?;
             end_hold(hold_id, HoldEnd::Confirmed)

@@ -1,6 +1,7 @@
 //! Holds: their requests, their stored value, and the transactions that take and return their units.
 
 use bytes::Bytes;
+use epochkv_types::KeySet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -81,9 +82,9 @@ pub struct HoldResult {
     ///
     /// - of `Create`: `KeyIsHold` or `ConditionFailed` if the key exists, and otherwise the status of the failed leg;
     /// - of the others: `HoldConfirmed`, `HoldReleased` or `HoldExpired` if the hold has ended, `HoldMismatch` if the key has
-    ///   another value, and otherwise `NotFound`.
+    ///   another value, and otherwise `NotFound`. A `Release` can also give `Overflow`.
     pub status: WriteStatus,
-    /// The index of the first leg that has failed a `Create`.
+    /// The index of the first leg that has failed a `Create`, or whose counter a `Release` would overflow.
     pub failed_leg_index: Option<u32>,
     /// What a successful `Show` has read.
     pub hold: Option<(Hold, Deadline)>,
@@ -133,8 +134,32 @@ impl Hold {
         Some((postcard::from_bytes(state.value.as_deref()?).ok()?, deadline))
     }
 
-    pub(crate) fn find_encoded_id(value: &[u8]) -> Option<&[u8]> {
+    /// Returns the start of a hold's `value`, which has its ID.
+    pub(crate) fn strip_legs(value: &[u8]) -> &[u8] {
+        let legs_size = postcard::take_from_bytes::<&[u8]>(value).map_or(0, |(_, legs)| legs.len());
+        &value[..value.len() - legs_size]
+    }
+
+    /// Returns the ID in the `value` of a hold, which may lack its legs.
+    pub fn find_encoded_id(value: &[u8]) -> Option<&[u8]> {
         Some(postcard::take_from_bytes(value).ok()?.0)
+    }
+
+    /// Returns whether `keys` has the counter of every leg.
+    pub fn has_only_legs_in(&self, keys: &KeySet) -> bool {
+        self.legs.iter().all(|leg| keys.contains(&leg.key))
+    }
+
+    /// Makes a `release` from [`Self::create_returning_transaction`] fail if a counter would overflow. The result needs
+    /// cluster version 6.
+    pub fn require_returns(release: &mut Transaction) {
+        for item in &mut release.operations {
+            if let Operation::Add { delta, .. } = item.operation {
+                let amount = delta.try_into().expect("the delta is the amount of a leg");
+                item.operation = LifetimeOperation::ReturnUnits { amount }.into();
+                item.is_required = true;
+            }
+        }
     }
 
     fn encode_value(&self) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! The operations that set, read or end the lifetime of a key.
 
 use bytes::Bytes;
+use epochkv_types::KeySet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -124,6 +125,20 @@ pub enum LifetimeOperation {
     /// Since cluster version 6, in a transaction that writes: like [`Self::GetLifetime`], and with the same fingerprint. Its
     /// result also has a `counter`, which tells a resolve that `previous_value` is no value of the key.
     GetMarkedLifetime,
+    /// Since cluster version 6, for a token with prefixes: `operation`, unless the hold has a leg outside `allowed_keys`,
+    /// which gives `HoldMismatch`. It has the fingerprint of `operation`.
+    OnCoveredHold {
+        /// A `ConfirmHold` or an `ExtendHold`.
+        operation: Box<Self>,
+        /// The keys of the token.
+        allowed_keys: KeySet,
+    },
+    /// Since cluster version 6, on each leg of a release: adds to a counter, and leaves any other key as it is. It fails
+    /// only with `Overflow`.
+    ReturnUnits {
+        /// The units of the leg.
+        amount: u32,
+    },
 }
 
 impl From<LifetimeOperation> for Operation {
@@ -137,6 +152,18 @@ impl Operation {
     #[inline]
     pub fn find_lifetime_operation(&self) -> Option<&LifetimeOperation> {
         if let Self::Lifetime(operation) = self { Some(operation) } else { None }
+    }
+
+    /// Makes the confirmation or extension of a hold fail if that has a leg outside `allowed_keys`. The result needs
+    /// cluster version 6.
+    pub fn restrict_legs(&mut self, allowed_keys: &KeySet) {
+        use LifetimeOperation::{ConfirmHold, ExtendHold, OnCoveredHold};
+        if let Self::Lifetime(operation) = self
+            && matches!(**operation, ConfirmHold { .. } | ExtendHold { .. })
+        {
+            **operation =
+                OnCoveredHold { operation: operation.clone(), allowed_keys: allowed_keys.clone() };
+        }
     }
 
     /// Returns whether this is the expiry of a key or of a hold, or the correction of a deadline.
@@ -171,6 +198,22 @@ impl Operation {
 }
 
 impl LifetimeOperation {
+    /// Returns the content of [`Self::OnCoveredHold`], or else this operation.
+    pub(crate) fn get_unrestricted(&self) -> &Self {
+        if let Self::OnCoveredHold { operation, .. } = self { operation } else { self }
+    }
+
+    /// Returns whether this operation applies to a hold.
+    pub(crate) fn needs_hold_value(&self) -> bool {
+        matches!(
+            self.get_unrestricted(),
+            Self::ConfirmHold { .. }
+                | Self::ExtendHold { .. }
+                | Self::ReturnHold { .. }
+                | Self::CorrectDeadline { .. }
+        )
+    }
+
     /// Returns whether this operation never changes the key.
     pub fn is_read(&self) -> bool {
         matches!(self, Self::GetLifetime | Self::GetMarkedLifetime)
@@ -215,13 +258,14 @@ impl LifetimeOperation {
             | Self::SetExpiry { expiry, .. }
             | Self::ExtendHold { expiry, .. }
             | Self::CreateHold { expiry, .. } => Some(expiry),
+            Self::OnCoveredHold { operation, .. } => operation.find_expiry_mut(),
             _ => None,
         }
     }
 
     /// Returns the hash of what the client has given. It omits what the node adds, which differs between attempts.
     pub(crate) fn compute_fingerprint(&self) -> u64 {
-        let mut operation = self.clone();
+        let mut operation = self.get_unrestricted().clone();
         if let Some(expiry) = operation.find_expiry_mut() {
             expiry.assign_time(TimeBounds { earliest_ms: 0, latest_ms: 0 });
         }
@@ -249,7 +293,11 @@ impl LifetimeOperation {
             Self::ConfirmHold { hold_id }
             | Self::ExtendHold { hold_id, .. }
             | Self::ReturnHold { hold_id, .. } => [0, hold_id.len()],
+            Self::OnCoveredHold { operation, allowed_keys } => {
+                [allowed_keys.get_size(), operation.get_value_sizes()[1]]
+            }
             Self::SetExpiry { .. }
+            | Self::ReturnUnits { .. }
             | Self::GetLifetime
             | Self::GetMarkedLifetime
             | Self::DeleteIfPresent
@@ -272,6 +320,7 @@ impl LifetimeOperation {
                 Expiry::Relative(deadline) if deadline.ttl_ms > 0 => expiry.validate_range(),
                 _ => Err(InvalidCommand::HoldDuration),
             },
+            Self::OnCoveredHold { operation, .. } => operation.validate_arguments(),
             _ => Ok(()),
         }
     }

@@ -266,7 +266,7 @@ pub fn visit_encoded_durations(payload: &[u8], mut visit: impl FnMut(CommandDura
     };
     for change in view.list_changes() {
         let Change::Lifetime(operation) = change else { continue };
-        let (deadline, hold_id, is_postponement) = match **operation {
+        let (deadline, hold_id, is_postponement) = match *operation.get_unrestricted() {
             LifetimeOperation::ExtendHold { ref hold_id, expiry: Expiry::Relative(deadline) } => {
                 (deadline, Some(&hold_id[..]), false)
             }
@@ -304,14 +304,14 @@ impl<'a> PayloadView<'a> {
         let mut reader = Reader(payload);
         let key = reader.read_sized().filter(|key| key.len() <= MAX_KEY_SIZE)?;
         let id = EncodedId::read(&mut reader)?;
-        read_reservation(&mut reader);
+        let hides_hold = read_reservation(&mut reader).is_some();
         match reader.0 {
-            [BATCH, rest @ ..] => BatchView::read(key, Reader(rest)).map(Self::Batch),
+            [BATCH, rest @ ..] => BatchView::read(key, hides_hold, Reader(rest)).map(Self::Batch),
             [tag, ..] if tag & KIND_MASK == PART => {
-                Some(Self::Part(PartView::read(key, id, reader)?))
+                Some(Self::Part(PartView::read(key, id, hides_hold, reader)?))
             }
             [SETTLE, rest @ ..] => Some(Self::Settle(key, settle::read_settle(Reader(rest))?)),
-            _ => CommandView::read(key, id, reader).map(Self::Command),
+            _ => CommandView::read(key, id, hides_hold, reader).map(Self::Command),
         }
     }
 
@@ -396,6 +396,8 @@ impl<'a> PayloadView<'a> {
 pub(crate) struct CommandView<'a> {
     pub key: &'a [u8],
     pub id: EncodedId<'a>,
+    /// Whether a hold's value lacks its legs. It does in each payload of cluster version 6, which has a [`Reservation`].
+    pub hides_hold: bool,
     operation_bytes: &'a [u8],
     pub operation: OperationView<'a>,
 }
@@ -528,10 +530,15 @@ impl<'a> From<&'a Condition> for ConditionView<'a> {
 impl<'a> CommandView<'a> {
     /// Reads the operation, which must be all of `reader`.
     #[inline]
-    fn read(key: &'a [u8], id: EncodedId<'a>, mut reader: Reader<'a>) -> Option<Self> {
+    fn read(
+        key: &'a [u8],
+        id: EncodedId<'a>,
+        hides_hold: bool,
+        mut reader: Reader<'a>,
+    ) -> Option<Self> {
         let operation_bytes = reader.0;
         let operation = read_operation(&mut reader)?;
-        reader.0.is_empty().then_some(Self { key, id, operation_bytes, operation })
+        reader.0.is_empty().then_some(Self { key, id, hides_hold, operation_bytes, operation })
     }
 
     /// Returns the hash that tells a duplicate from another operation with the same request ID.
@@ -569,7 +576,7 @@ pub(crate) fn compute_operation_fingerprint(operation: &Operation) -> u64 {
 /// Returns the view of a command with `operation`, which it encodes into the empty `buffer`.
 pub(crate) fn create_view<'a>(operation: &Operation, buffer: &'a mut Vec<u8>) -> CommandView<'a> {
     encode_operation(operation, buffer);
-    CommandView::read(&[], EncodedId { expiry_s: NO_EXPIRY, bytes: &[] }, Reader(buffer))
+    CommandView::read(&[], EncodedId { expiry_s: NO_EXPIRY, bytes: &[] }, true, Reader(buffer))
         .expect("an encoded operation decodes")
 }
 

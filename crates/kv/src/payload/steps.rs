@@ -72,11 +72,11 @@ pub(crate) struct BatchStepView<'a> {
 
 impl<'a> BatchView<'a> {
     /// Reads what follows the operation code.
-    pub(super) fn read(key: &'a [u8], mut reader: Reader<'a>) -> Option<Self> {
+    pub(super) fn read(key: &'a [u8], hides_hold: bool, mut reader: Reader<'a>) -> Option<Self> {
         let permanent_time_s = reader.read_u32()?;
         let mut steps = Vec::new();
         read_steps(reader, |has_permanent_id, mut body| {
-            let command = CommandView::read(key, EncodedId::read(&mut body)?, body)?;
+            let command = CommandView::read(key, EncodedId::read(&mut body)?, hides_hold, body)?;
             matches!(command.operation, OperationView::Change(_) | OperationView::Resolve)
                 .then(|| steps.push(BatchStepView { command, has_permanent_id }))
         })?;

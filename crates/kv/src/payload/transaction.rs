@@ -43,6 +43,8 @@ pub(crate) struct PartView<'a> {
     pub attempt: Option<Attempt>,
     pub fingerprint: u64,
     pub returns_values: bool,
+    /// See [`CommandView::hides_hold`](super::CommandView::hides_hold).
+    pub hides_hold: bool,
     pub other_keys: EncodedKeys<'a>,
     pub operations: SmallVec<[PartOperationView<'a>; 1]>,
 }
@@ -54,7 +56,12 @@ pub(crate) struct PartOperationView<'a> {
 
 impl<'a> PartView<'a> {
     /// Reads the part from its operation code on.
-    pub(super) fn read(key: &'a [u8], id: EncodedId<'a>, mut reader: Reader<'a>) -> Option<Self> {
+    pub(super) fn read(
+        key: &'a [u8],
+        id: EncodedId<'a>,
+        hides_hold: bool,
+        mut reader: Reader<'a>,
+    ) -> Option<Self> {
         let known_bits = KIND_MASK | ATTEMPT_FLAG | RETURNS_VALUES_FLAG | READ_PART_FLAG;
         let tag = reader.read_byte().filter(|tag| tag & !known_bits == 0)?;
         let id = (tag & READ_PART_FLAG == 0).then_some(id);
@@ -64,8 +71,16 @@ impl<'a> PartView<'a> {
         let returns_values = tag & RETURNS_VALUES_FLAG != 0;
         let (other_keys, operations) =
             (EncodedKeys::from_bytes(reader.read_sized()?)?, SmallVec::new());
-        let mut part =
-            Self { key, id, attempt, fingerprint, returns_values, other_keys, operations };
+        let mut part = Self {
+            key,
+            id,
+            attempt,
+            fingerprint,
+            returns_values,
+            hides_hold,
+            other_keys,
+            operations,
+        };
         read_steps(reader, |is_required, mut body| {
             let OperationView::Change(change) = read_operation(&mut body)? else { return None };
             (body.0.is_empty() && (id.is_some() || change.is_read()))

@@ -17,13 +17,17 @@ impl Store {
             Some(match &command.operation {
                 OperationView::Change(Change::Get) if index >= batch.recorded_step_count => {
                     // It shares a large value with the store, because no reservation covers a copy.
-                    let state = self.get(command.key);
+                    let mut state = self.get(command.key);
+                    if command.hides_hold {
+                        state.hide_hold_value();
+                    }
                     let result = describe_state(WriteStatus::Applied, (&state).into());
                     WriteResult { previous_value: state.value, ..result }
                 }
                 OperationView::Change(read) if index >= batch.recorded_step_count => {
                     let state = self.keys.find_state(command.key);
-                    evaluate_change(read, state, 0, &mut ValueBuffer::default()).0
+                    evaluate_change(read, command.hides_hold, state, 0, &mut ValueBuffer::default())
+                        .0
                 }
                 OperationView::Resolve if self.has_lost_records() => {
                     let result =

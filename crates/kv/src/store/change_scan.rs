@@ -53,7 +53,8 @@ impl Store {
                 return Some(Bytes::copy_from_slice(&key));
             }
             budget.record_count -= 1;
-            let KeyRecord { stamp_s, version, value, .. } = KeyRecord::decode_stored(entry.value);
+            let record @ KeyRecord { stamp_s, version, .. } = KeyRecord::decode_stored(entry.value);
+            let value = record.get_visible_value();
             let since_s = match value {
                 Some(_) => Some(selection.values_since_s),
                 // A transaction leaves such a tombstone when it reads a key that was never written.

@@ -79,7 +79,7 @@ impl Store {
         let position = self.keys.get_map().find_position(command.key);
         match &command.operation {
             OperationView::Change(change) if command.operation.is_timer_command() => {
-                self.execute_change(command.key, change, position, horizon_s, sink)
+                self.execute_change(command, change, position, horizon_s, sink)
             }
             OperationView::Change(change) => {
                 self.execute_once(command, Some(change), position, time, sink)
@@ -251,7 +251,7 @@ impl Store {
             (IdCheck::Fresh, None) => describe_key(WriteStatus::Cancelled),
             (IdCheck::Fresh, Some(Change::Guard)) => return describe_key(WriteStatus::Applied),
             (IdCheck::Fresh, Some(change)) => {
-                self.execute_change(command.key, change, position, horizon_s, sink)
+                self.execute_change(command, change, position, horizon_s, sink)
             }
         };
         self.store_result(&slot, fingerprint, result.borrow_value(), time);
@@ -322,7 +322,7 @@ impl Store {
 
     fn execute_change(
         &mut self,
-        key: &[u8],
+        &CommandView { key, hides_hold, .. }: &CommandView,
         change: &Change,
         position: Position,
         stamp_s: u32,
@@ -331,11 +331,15 @@ impl Store {
         let mut buffer = ValueBuffer::default();
         let state = self.keys.get_state(position);
         let old_version = state.version;
-        let (result, record) = evaluate_change(change, state, stamp_s, &mut buffer);
+        let (result, record) = evaluate_change(change, hides_hold, state, stamp_s, &mut buffer);
         if let Some(record) = record {
             self.keys.put(position, key, record);
             if record.version != old_version {
-                sink.push_change(KeyChange { key, value: record.value, version: record.version });
+                sink.push_change(KeyChange {
+                    key,
+                    value: record.get_visible_value(),
+                    version: record.version,
+                });
             }
         }
         result
@@ -355,7 +359,11 @@ impl Store {
         }
         let result = describe_state(WriteStatus::Applied, self.keys.get_state(position));
         self.keys.put(position, key, record);
-        sink.push_change(KeyChange { key, value: record.value, version: record.version });
+        sink.push_change(KeyChange {
+            key,
+            value: record.get_visible_value(),
+            version: record.version,
+        });
         WriteResult { version: record.version, ..result }
     }
 

@@ -165,7 +165,8 @@ impl Store {
             if scan.end.as_ref().is_some_and(|end| key[..] >= end[..]) {
                 break;
             }
-            let KeyRecord { value, version, .. } = KeyRecord::decode_stored(entry.value);
+            let record = KeyRecord::decode_stored(entry.value);
+            let (value, version) = (record.get_visible_value(), record.version);
             let is_full = scan.is_page_full(entries.len(), size);
             if record_count == MAX_SCAN_RECORD_COUNT || (is_full && value.is_some()) {
                 return ScanPage { entries, next_start: Some(Bytes::copy_from_slice(&key)) };

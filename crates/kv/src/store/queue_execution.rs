@@ -184,7 +184,7 @@ impl Store {
         for state in evaluation.changes.iter().filter(|_| !evaluation.keeps_version) {
             sink.push_change(KeyChange {
                 key,
-                value: state.value.as_deref(),
+                value: KeyRecord::from(state).get_visible_value(),
                 version: state.version,
             });
         }
@@ -329,13 +329,13 @@ impl DrainVisitor for StoreDrain<'_> {
     ) -> Option<Vote> {
         let mut writer = PartResultWriter::default();
         let (mut summary, new_state) =
-            evaluate_part(&part.operations, state, |result| writer.push_result(result));
+            evaluate_part(part, state, |result| writer.push_result(result));
         let vote = if summary.status == WriteStatus::Applied { Vote::Yes } else { Vote::No };
         if (vote, outcome) != (Vote::Yes, AttemptOutcome::Applied) {
             abort_summary(&mut summary, state.version);
         } else if let Some(new_state) = new_state {
             (*state, self.has_changed) = (new_state, true);
-            let KeyRecord { value, version, .. } = state.as_record();
+            let (value, version) = (state.as_record().get_visible_value(), state.version);
             self.sink.push_change(KeyChange { key: self.key, value, version });
         }
         if outcome != AttemptOutcome::Void

@@ -16,7 +16,7 @@ use super::assign_deadlines;
 use crate::context::NodeContext;
 use crate::requests::{Caller, InternalResponse};
 use crate::transactions::NodeParts;
-use crate::{Refusal, Request, Response};
+use crate::{ClusterVersion, Refusal, Request, Response};
 
 #[derive(Debug)]
 struct PendingHold {
@@ -24,7 +24,7 @@ struct PendingHold {
     arrived_at_us: u64,
     /// The key, the request ID and the hold ID of a release, until it has read the hold.
     unread_release: Option<[Bytes; 3]>,
-    /// The keys that the legs of a hold that is read must be among.
+    /// The keys that the legs of the hold must be among.
     allowed_keys: Option<Box<KeySet>>,
 }
 
@@ -45,7 +45,7 @@ impl HoldRequests {
         let Request::Hold(request, allowed_keys) = request else {
             panic!("{request:?} is no request on a hold")
         };
-        match create_first_step(*request, parts.context) {
+        match create_first_step(*request, allowed_keys.as_deref(), parts.context) {
             Ok((step, unread_release)) => {
                 self.last_token += 1;
                 let arrived_at_us = parts.context.get_time_us();
@@ -69,7 +69,7 @@ impl HoldRequests {
         // A release applies only to the hold that it has read, so no other legs can replace those that are checked here.
         if let (Some(allowed_keys), Response::Get(state)) = (&pending.allowed_keys, &response)
             && let Some((hold, _)) = Hold::from_state(state)
-            && !hold.legs.iter().all(|leg| allowed_keys.contains(&leg.key))
+            && !hold.has_only_legs_in(allowed_keys)
         {
             response = Response::Refused(Refusal::LegNotAllowed);
         }
@@ -85,7 +85,11 @@ impl HoldRequests {
             return;
         };
         let hold = Hold::from_state(state).map(|(hold, _)| hold);
-        let transaction = Hold::create_returning_transaction(key, request_id, hold_id, hold, None);
+        let mut transaction =
+            Hold::create_returning_transaction(key, request_id, hold_id, hold, None);
+        if parts.context.get_cluster_version() >= ClusterVersion::V6 {
+            Hold::require_returns(&mut transaction);
+        }
         start_step(token, Request::Transaction(transaction), parts);
     }
 
@@ -111,6 +115,7 @@ fn start_step(token: u64, step: Request, parts: &mut NodeParts) {
 /// Returns the first step of `request`, and [`PendingHold::unread_release`].
 fn create_first_step(
     request: HoldRequest,
+    allowed_keys: Option<&KeySet>,
     context: &NodeContext,
 ) -> Result<(Request, Option<[Bytes; 3]>), Refusal> {
     request.validate_arguments().map_err(|error| Refusal::Invalid(error.to_string()))?;
@@ -134,6 +139,11 @@ fn create_first_step(
             Request::Write(Command { key, request_id, operation })
         }
     };
+    if let (Request::Write(command), Some(allowed_keys)) = (&mut step, allowed_keys)
+        && context.get_cluster_version() >= ClusterVersion::V6
+    {
+        command.operation.restrict_legs(allowed_keys);
+    }
     assign_deadlines(&mut step, context)?;
     Ok((step, None))
 }
@@ -169,7 +179,7 @@ fn convert_transaction_result(result: &TransactionResult) -> HoldResult {
         TransactionStatus::Aborted => {
             // A retry lacks the failure if an operator has removed the request record of its key.
             let (index, status) =
-                result.iter_failures().next().unwrap_or((0, WriteStatus::ConditionFailed));
+                result.iter_failures().next().unwrap_or((0, WriteStatus::IdExpired));
             HoldResult { failed_leg_index: (index as u32).checked_sub(1), ..status.into() }
         }
     }

@@ -349,7 +349,10 @@ impl VersionedContent for LifetimeOperation {
             | Self::Expire { .. }
             | Self::StoreReceipt { .. }
             | Self::CorrectDeadline { .. } => ClusterVersion::V5,
-            Self::ValidateRead { .. } | Self::GetMarkedLifetime => ClusterVersion::V6,
+            Self::ValidateRead { .. }
+            | Self::OnCoveredHold { .. }
+            | Self::ReturnUnits { .. }
+            | Self::GetMarkedLifetime => ClusterVersion::V6,
         }
     }
 }

@@ -295,6 +295,9 @@ fn describe_hold(request: &HoldRequest, result: &HoldResult) -> String {
             let reservation = super::write::create_reservation(leg.amount.into());
             format!("leg {index}: {}", describe_operation(&leg.key, &reservation, status, None))
         }
+        (HoldAction::Release { .. }, WriteStatus::Overflow, Some(index)) => {
+            format!("overflow: the counter of leg {index} has no room for its units")
+        }
         (HoldAction::Create { .. }, WriteStatus::ConditionFailed, None) => {
             format!("condition failed: {} is present", escape_bytes(&request.key))
         }

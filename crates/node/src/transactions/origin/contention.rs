@@ -43,5 +43,8 @@ fn is_return(operation: &Operation) -> bool {
         operation,
         Operation::Add { delta: 1.., max: None, .. }
             | Operation::Add { delta: ..=0, min: None, .. }
+    ) || matches!(
+        operation.find_lifetime_operation(),
+        Some(epochkv_kv::LifetimeOperation::ReturnUnits { .. })
     )
 }
