@@ -37,6 +37,12 @@ Peak resident memory in MiB, with a bound of 1,000, from one run each of the dev
 | Reads of a stalled key for 20 s, 10 nodes | Over 2,000 | 82 |
 | 1,200 transactions in the batch of the put, 1 node | 1,958 to 3,925 | Within the bound |
 
+A patched simulator with a free size of 1 byte exceeded about 99,000 reservations in 40 seeds each of eight families, and found no wrong result. One seed passed its memory bound, with a
+reservation of 16 MiB, to which that patch rounds every size above 8 KiB. It passes without the patch. Reading the rule for that seed showed that each step of a retried batch was charged the
+whole size of the queued original, so each retry reserved a multiple of the last. The steps now share that size.
+
+The check added no measurable time to `cargo bench -p epochkv-kv --bench queues`, but the runs on a loaded machine differed by more than 20%.
+
 ## Limits
 
 - Below cluster version 6 nothing enforces the estimate.

@@ -45,37 +45,45 @@ impl Store {
         }
         let may_exceed =
             queued_result_bytes > value_bytes || matches!(payload, PayloadView::Batch(_));
-        value_bytes.max(self.measure_stored_results(payload, may_exceed, time))
+        let queued_bytes = if may_exceed { self.measure_queued_results(payload) } else { 0 };
+        value_bytes.max(queued_bytes).max(self.measure_stored_results(payload, time))
     }
 
-    /// Returns the total size of the large results under the request IDs of `payload`. With `includes_queue`, those that
-    /// queued commands will store count too.
-    fn measure_stored_results(
-        &self,
-        payload: &PayloadView,
-        includes_queue: bool,
-        time: CommandTime,
-    ) -> usize {
-        let (key, ids) = (payload.get_key(), payload.list_recorded_ids());
-        let mut queued_sizes = FxHashMap::default();
-        if includes_queue {
-            queued_sizes.extend(ids.iter().map(|(id, _)| (id.copy_in_lowercase(), 0)));
-            for (_, entry) in self.queues.get_values(key) {
-                let size = entry.sizes.result.get_bytes();
-                for queued in entry.ids.iter().filter(|_| size > 0) {
-                    if let Some(largest) = queued_sizes.get_mut(&queued.id) {
-                        *largest = size.max(*largest);
-                    }
+    /// Returns the size of the large results that queued commands will store under the request IDs of `payload`.
+    ///
+    /// The steps of a queued batch share its size. Otherwise each retry of a batch would reserve a multiple of the last one.
+    fn measure_queued_results(&self, payload: &PayloadView) -> usize {
+        let entries = self.queues.get_values(payload.get_key());
+        // For each ID: how often `payload` has it, and the largest size and the index of an entry with it.
+        let mut uses = FxHashMap::<_, (usize, (usize, usize))>::default();
+        for (id, _) in payload.list_recorded_ids() {
+            uses.entry(id.copy_in_lowercase()).or_default().0 += 1;
+        }
+        for (index, (_, entry)) in entries.iter().enumerate() {
+            let size = entry.sizes.result.get_bytes();
+            for queued in entry.ids.iter().filter(|_| size > 0) {
+                if let Some((_, largest)) = uses.get_mut(&queued.id) {
+                    *largest = (size, index).max(*largest);
                 }
             }
         }
+        let mut entry_sizes = FxHashMap::<usize, usize>::default();
+        for (count, (size, index)) in uses.into_values() {
+            let entry_size = entry_sizes.entry(index).or_default();
+            *entry_size = (count * size).max(*entry_size);
+        }
+        entry_sizes.into_values().sum()
+    }
+
+    /// Returns the total size of the large request records under the IDs of `payload`.
+    fn measure_stored_results(&self, payload: &PayloadView, time: CommandTime) -> usize {
+        let (key, ids) = (payload.get_key(), payload.list_recorded_ids());
         let sizes = ids.iter().enumerate().map(|(index, &(id, _))| {
             let slot = self.requests.find_slot_in_any_case(id, key);
             // Replicas differ in which expired records they still hold.
             let record = (self.requests.get_record(&slot))
                 .filter(|_| !self.is_id_expired(slot.get_id(), payload.get_id_time(index, time)));
-            let stored_size = omit_small_size(record.map_or(0, |record| record.get_value_size()));
-            stored_size.max(queued_sizes.get(&id.copy_in_lowercase()).copied().unwrap_or(0))
+            omit_small_size(record.map_or(0, |record| record.get_value_size()))
         });
         sizes.sum()
     }

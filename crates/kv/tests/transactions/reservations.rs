@@ -85,7 +85,20 @@ fn batch_reserves_the_value_for_each_step_that_stores_it() {
         apply_item(&mut store, &batch, LARGE_SIZE),
         CommandOutcome::Unreserved { required_bytes }
     );
-    assert!(matches!(apply_item(&mut store, &batch, required_bytes), CommandOutcome::Batch(_)));
+    let outcome = apply_item(&mut store.clone(), &batch, required_bytes);
+    assert!(matches!(outcome, CommandOutcome::Batch(_)));
+
+    // In a queue its retries need no more, and each resolve of one step needs as much.
+    apply_item(&mut store, &create_part(1, "other", create_add(1)), 0);
+    for _ in 0..3 {
+        assert!(matches!(
+            apply_item(&mut store, &batch, required_bytes),
+            CommandOutcome::Queued(_)
+        ));
+    }
+    let resolve = BatchStep { request_id: "step-0".into(), operation: Operation::Resolve };
+    let resolves = LogItem::Batch(Batch { key: "a".into(), steps: vec![resolve; 3] });
+    assert_eq!(store.compute_required_bytes(&resolves.encode_payload(b"a")), 3 * required_bytes);
 }
 
 #[test]
