@@ -53,10 +53,17 @@ pub async fn export_records(
     Ok(record_count)
 }
 
-/// An endpoint that reports a version below 5 may be cut off, so then all nodes are asked.
-pub(crate) async fn supports_transactions(admin: &AdminClient) -> Result<bool> {
-    Ok(admin.get_endpoint_status().await?.cluster_version >= ClusterVersion::V5
-        || find_cluster_version(&admin.survey_cluster().await?) >= Some(ClusterVersion::V5))
+async fn supports_transactions(admin: &AdminClient) -> Result<bool> {
+    has_cluster_version(admin, ClusterVersion::V5).await
+}
+
+/// An endpoint that reports a version below `min_version` may be cut off, so then all nodes are asked.
+pub(crate) async fn has_cluster_version(
+    admin: &AdminClient,
+    min_version: ClusterVersion,
+) -> Result<bool> {
+    Ok(admin.get_endpoint_status().await?.cluster_version >= min_version
+        || find_cluster_version(&admin.survey_cluster().await?) >= Some(min_version))
 }
 
 async fn export_snapshot(

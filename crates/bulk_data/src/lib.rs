@@ -16,8 +16,8 @@ mod temporary_copy;
 pub use backup::{
     Backup, BackupGaps, BackupLocation, BackupOrigin, BackupSelection, BackupSummary,
     CreatedBackup, IdRemovalOptions, IdRemovalPlan, RestoreOptions, RestoreSummary, S3Prefix,
-    SalvageReport, SalvagedInterval, SeriesOptions, check_backup, create_backup, extend_series,
-    read_fenced_keys, reopen_keys, restore_backup, salvage_backup,
+    SalvageOptions, SalvageReport, SalvagedInterval, SeriesOptions, check_backup, create_backup,
+    extend_series, read_fenced_keys, reopen_keys, restore_backup, salvage_backup,
 };
 pub use error::{Error, Result};
 pub use export::{ExportOptions, export_backup, export_records};

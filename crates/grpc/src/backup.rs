@@ -86,6 +86,7 @@ pub async fn start_backup(
         && query.records.is_none_or(|records| records.since_s.is_some())
     {
         let copy = request_copy(has_requests).await?;
+        check_restore_has_finished(&copy, Some(query))?;
         return send_buffered_copy(copy, query.clone(), budget).await;
     }
     let mut copy = request_copy(false).await?;
@@ -97,6 +98,7 @@ pub async fn start_backup(
     if has_requests && !matches!(copy.epoch.protocol, ProtocolKind::MultiPaxos { .. }) {
         copy = request_copy(true).await?;
     }
+    check_restore_has_finished(&copy, query.as_ref())?;
     if let Some(content) = find_unsupported_content(&request, &copy) {
         return Err(Refusal::invalid(format!(
             "range {range} has {content} that this client's backup would lack; use the executable of the nodes' release"
@@ -112,6 +114,21 @@ pub async fn start_backup(
         send_chunks(iter_chunks(header, items), sender, permit).await
     });
     Ok(ReceiverStream::new(receiver))
+}
+
+/// Refuses the `copy` of a backup, which is a `query` with request records, if it may have only a part of a restore.
+fn check_restore_has_finished(
+    copy: &RangeCopy,
+    query: Option<&SnapshotQuery>,
+) -> Result<(), Refusal> {
+    let records = query.and_then(|query| query.records);
+    if records.is_some_and(|records| !records.omits_requests) && copy.store.is_expiry_paused() {
+        return Err(Refusal::invalid(format!(
+            "a restore has not finished in range {}, so a backup could lack any key; wait for it, or restore into a new cluster if it has failed",
+            copy.epoch.range
+        )));
+    }
+    Ok(())
 }
 
 fn send_statistics(

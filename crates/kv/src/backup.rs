@@ -46,6 +46,9 @@ pub enum RestoredRecord {
     KeyWithLifetime(ReadResult),
     /// Since cluster version 5, for the key's whole range: the restore whose keys have at most this version has finished.
     ResumeExpiry(u64),
+    /// Since cluster version 6, for the key's whole range: a restore is unfinished until a [`Self::ResumeExpiry`] with at
+    /// least this version.
+    StartRestore(u64),
 }
 
 impl RestoredRecord {

@@ -58,8 +58,8 @@ pub use request_id::{
 };
 pub use reservation::Reservation;
 pub use snapshot::{
-    QueueCopy, QueueEffects, QueueSummary, RecordSelection, RoundFailure, SalvagedQueues,
-    SnapshotQuery, SnapshotResolver,
+    QueueCopy, QueueEffects, QueueSummary, RecordSelection, ResolvedQueues, RoundFailure,
+    SalvagedQueues, SnapshotQuery, SnapshotResolver,
 };
 pub use store::{
     ACCESS_GROUP_SIZE, Access, ChangeSelection, ExpiringKey, ExpiryChange, IdFingerprint,

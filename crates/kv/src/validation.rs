@@ -248,6 +248,7 @@ impl Operation {
                 RestoredRecord::Key { .. }
                 | RestoredRecord::KeyWithLifetime(_)
                 | RestoredRecord::ResumeExpiry(_)
+                | RestoredRecord::StartRestore(_)
                 | RestoredRecord::VersionFloor(_)
                 | RestoredRecord::Fingerprints(_)
                 | RestoredRecord::ExpiryFloor(_) => Ok(()),
@@ -281,6 +282,7 @@ impl Operation {
                     RestoredRecord::Request { result, .. } => &result.previous_value,
                     RestoredRecord::VersionFloor(_)
                     | RestoredRecord::ExpiryFloor(_)
+                    | RestoredRecord::StartRestore(_)
                     | RestoredRecord::ResumeExpiry(_) => &None,
                     RestoredRecord::Fingerprints(fingerprints) => {
                         return [fingerprints.as_flattened().len(), 0];

@@ -119,6 +119,58 @@ fn merge_stores(stores: [&Store; 2]) -> Store {
     Store::merge_states(stores.map(|store| (store, NOW_S)), &KeyInterval::default())
 }
 
+/// Returns the state after the `commands` on one key, each with its request ID.
+fn execute_commands(commands: &[(&str, Operation)]) -> Store {
+    let mut store = Store::create_first(NOW_S);
+    for (id, operation) in commands {
+        execute_at(&mut store, "key", id, operation.clone(), NOW_S);
+    }
+    store
+}
+
+fn list_statuses(store: &Store) -> Vec<(bytes::Bytes, WriteStatus)> {
+    let find_status = |item: epochkv_kv::BackupItem| match item.record {
+        RestoredRecord::Request { request_id, result, .. } => Some((request_id, result.status)),
+        _ => None,
+    };
+    store.iter_backup_items().filter_map(find_status).collect()
+}
+
+#[test]
+fn merge_of_two_orders_takes_the_results_of_the_state_that_supplies_the_key() {
+    let later = execute_commands(&[("a", INCREMENT), ("a", Operation::Resolve), ("b", INCREMENT)]);
+    let reordered = execute_commands(&[("a", Operation::Resolve), ("a", INCREMENT)]);
+    for stores in [[&later, &reordered], [&reordered, &later]] {
+        assert_eq!(list_statuses(&merge_stores(stores)), list_statuses(&later));
+    }
+}
+
+#[test]
+fn merge_has_no_applied_write_that_its_key_lacks() {
+    let later = execute_commands(&[("a", INCREMENT), ("b", INCREMENT)]);
+    let other = execute_commands(&[("c", INCREMENT)]);
+    let expected = [list_statuses(&later), vec![("c".into(), WriteStatus::IdExpired)]].concat();
+    for stores in [[&later, &other], [&other, &later]] {
+        assert_eq!(list_statuses(&merge_stores(stores)), expected);
+    }
+}
+
+/// The later state has applied the write, and lost its record.
+#[test]
+fn merge_does_not_deny_a_write_by_a_tentative_order() {
+    let mut later = Store::create_first(NOW_S);
+    let record = RestoredRecord::Key { value: Some("1".into()), version: 1 };
+    execute_at(&mut later, "key", "restore", Operation::Restore(record.into()), NOW_S);
+    let reordered = execute_commands(&[("a", Operation::Resolve), ("a", INCREMENT)]);
+    for (is_tentative, status) in [(false, WriteStatus::Cancelled), (true, WriteStatus::IdExpired)]
+    {
+        let states = [(&reordered, NOW_S), (&later, 0)];
+        let merged =
+            Store::merge_tentative_states(states, [is_tentative, false], &KeyInterval::default());
+        assert_eq!(list_statuses(&merged), [("a".into(), status)]);
+    }
+}
+
 const KEYS: [&str; 3] = ["x", "y", "z"];
 
 /// A command or a purge.

@@ -396,6 +396,9 @@ impl NodeContext {
         // Each boot and each rise of the version passes here before it produces a record or a frame.
         self.log.set_cluster_version(self.get_cluster_version());
         self.links.set_cluster_version(self.get_cluster_version());
+        if self.get_cluster_version() >= ClusterVersion::V6 {
+            self.metadata.extension.cluster_name = Some(self.config.cluster_name.clone());
+        }
         self.log.append_record(&LogRecord::Metadata(Box::new(self.metadata.clone())));
     }
 

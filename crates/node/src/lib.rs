@@ -76,8 +76,9 @@ pub use clock::second_clock::SIMULATED_HOST_PREFIX;
 pub use cluster_choice::{check_first_installation, check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
-    DirectorySurvey, OpenError, PositionFiles, PositionRecorder, SalvageDescription, SalvagePlan,
-    SalvageStep, SalvagedRange, SnapshotWorker, Storage, run_salvage, salvage_directories,
+    DirectorySurvey, HistoryConflict, OpenError, PositionFiles, PositionRecorder,
+    SalvageDescription, SalvagePlan, SalvageStep, SalvagedRange, SnapshotWorker, Storage,
+    find_history_conflict, run_salvage, salvage_directories,
 };
 pub use epochkv_api::{
     DuplicateProcess, LocalReadStatus, NodeStatus, PeerStatus, ReadFallback, Refusal, ReplicaState,

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 
 use epochkv_consensus::{KeyInterval, KeySet, RangeId};
-use epochkv_kv::{BackupItem, RestoredRecord, SalvagedQueues, Store, WriteStatus};
+use epochkv_kv::{BackupItem, ResolvedQueues, RestoredRecord, SalvagedQueues, Store, WriteStatus};
 use epochkv_node::{SalvagedRange, salvage_directories};
 use epochkv_storage::{MemoryFileSystem, ReadFault};
 
@@ -146,7 +146,13 @@ impl Simulation {
         }
         let incomplete_keys =
             KeySet::from(&KeyInterval::default()).compute_difference(&complete_keys);
-        let (effects, dependent_keys) = queues.resolve_queues(&incomplete_keys);
+        let ResolvedQueues { effects, dependent_keys, has_partial_transaction } =
+            queues.resolve_queues(&incomplete_keys);
+        if has_partial_transaction && incomplete_keys.is_empty() {
+            return Err(
+                "every range is complete, and the checksum shows a partial transaction".into()
+            );
+        }
         let dependent_keys = dependent_keys.iter().map(|key| KeyInterval::from_key(key)).collect();
         let (exact_keys, mut items) =
             (complete_keys.compute_difference(&dependent_keys), Vec::new());

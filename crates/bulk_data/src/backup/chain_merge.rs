@@ -82,8 +82,15 @@ pub(super) async fn merge_chain(
     }
     let (ranges, chunks) = parts.into_iter().unzip();
     let Manifest { cluster_id, started_at_ms, finished_at_ms, .. } = last.manifest;
-    let manifest =
-        Manifest { cluster_id, started_at_ms, finished_at_ms, ranges, ..Manifest::default() };
+    let cluster_name = last.manifest.cluster_name.clone();
+    let manifest = Manifest {
+        cluster_id,
+        cluster_name,
+        started_at_ms,
+        finished_at_ms,
+        ranges,
+        ..Manifest::default()
+    };
     Ok((manifest, chunks))
 }
 

@@ -15,7 +15,7 @@ use super::location::BackupLocation;
 use super::manifest::{BaseReference, ChainPosition, Manifest, RangeEntry};
 use super::range_file::{RangeWriter, remove_file};
 use super::snapshot::{Snapshot, SnapshotScope};
-use crate::export::supports_transactions;
+use crate::export::has_cluster_version;
 use crate::load::connect_bulk_client;
 use crate::receipts::{BACKUP_RECEIPT_KEY, RECEIPT_LIFETIME_DAYS, ReceiptStatus, Receipts};
 use crate::{Error, MAX_DECODED_RANGE_COUNT, ProgressReporter, Result};
@@ -69,10 +69,14 @@ pub(crate) async fn connect_all_nodes(admin: &AdminClient, cluster_id: u64) -> R
 /// The cluster of a new backup.
 pub(super) struct BackupSource {
     admin: AdminClient,
-    pub cluster_id: u64,
+    cluster_id: u64,
+    /// Empty if the nodes do not report it.
+    cluster_name: String,
     pub started_at_ms: u64,
     /// Whether every node reports the stamps from which a delta starts.
     has_deltas: bool,
+    /// Whether the release of every node reads a manifest with a `cluster_name`.
+    stores_name: bool,
 }
 
 impl BackupSource {
@@ -80,19 +84,33 @@ impl BackupSource {
         let started_at_ms = admin.get_cluster_time_ms().await?;
         let cluster_id = admin.get_cluster_id().await?;
         let admin = connect_all_nodes(admin, cluster_id).await?;
-        let has_deltas = supports_transactions(&admin).await?;
-        Ok(Self { admin, cluster_id, started_at_ms, has_deltas })
+        let cluster_name = admin.get_options().cluster_name.clone().unwrap_or_default();
+        let has_deltas = has_cluster_version(&admin, ClusterVersion::V5).await?;
+        let stores_name = has_cluster_version(&admin, ClusterVersion::V6).await?;
+        Ok(Self { admin, cluster_id, cluster_name, started_at_ms, has_deltas, stores_name })
+    }
+
+    /// Describes the difference if `manifest` is of another cluster, or of another copy of this one.
+    pub fn describe_other_cluster(&self, manifest: &Manifest) -> Option<String> {
+        if manifest.cluster_id != self.cluster_id {
+            return Some(format!(
+                "it is of cluster {}, and this is cluster {}, which may have been restored from it",
+                manifest.cluster_id, self.cluster_id
+            ));
+        }
+        let name = manifest.cluster_name.as_ref().filter(|name| **name != self.cluster_name)?;
+        Some(format!(
+            "it has cluster_name {name:?}, and this cluster has {:?}, so one of them may be a copy",
+            self.cluster_name
+        ))
     }
 
     /// Refuses a `base` unless the cluster's history includes it. A cluster that has returned to older copies of its data
     /// directories keeps its ID and repeats its stamps, so only the receipt shows that.
     pub async fn check_base(&self, Link { location, manifest }: &Link) -> Result<()> {
         let create_error = |cause| Error::UnusableBase { base: location.to_string(), cause };
-        if manifest.cluster_id != self.cluster_id {
-            return Err(create_error(format!(
-                "it is of cluster {}, and this is cluster {}, which may have been restored from it",
-                manifest.cluster_id, self.cluster_id
-            )));
+        if let Some(cause) = self.describe_other_cluster(manifest) {
+            return Err(create_error(cause));
         }
         let Some(position) = &manifest.position else {
             return Err(create_error(format!(
@@ -144,6 +162,7 @@ impl BackupSource {
         let snapshot = Snapshot::read_cluster(&self.admin, scope, progress).await?;
         let mut manifest = Manifest {
             cluster_id: self.cluster_id,
+            cluster_name: self.stores_name.then(|| self.cluster_name.clone()),
             started_at_ms: self.started_at_ms,
             finished_at_ms: self.admin.get_cluster_time_ms().await?,
             ..Manifest::default()

@@ -17,12 +17,15 @@ use crate::receipts::{Receipts, is_backup_receipt};
 pub(super) const MANIFEST_FILE_NAME: &str = "manifest.json";
 /// Version 2 has added [`RangeEntry::expired_ids`] and [`RangeEntry::may_lack_requests`], and version 3
 /// [`RangeEntry::reopened_keys`] and [`Manifest::incomplete_keys`]. Version 4 has added [`Manifest::position`],
-/// [`Manifest::base`] and [`RangeEntry::keys`].
-const FORMAT_VERSION: u32 = 4;
+/// [`Manifest::base`] and [`RangeEntry::keys`], and version 5 [`Manifest::cluster_name`].
+const FORMAT_VERSION: u32 = 5;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub cluster_id: u64,
+    /// It distinguishes copies with one `cluster_id`. `None` below cluster version 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_name: Option<String>,
     /// Every write that was acknowledged before this Unix time is in the backup.
     pub started_at_ms: u64,
     /// The time of the source's clocks at the end, which may have been wrong.
@@ -218,7 +221,9 @@ impl Manifest {
 
     /// Returns the lowest `format_version` with this content, so that the release of the source's nodes can restore it.
     fn compute_min_version(&self) -> u32 {
-        if self.position.is_some() || self.base.is_some() {
+        if self.cluster_name.is_some() {
+            5
+        } else if self.position.is_some() || self.base.is_some() {
             4
         } else if !self.incomplete_keys.is_empty() || !self.collect_reopened_keys().is_empty() {
             3

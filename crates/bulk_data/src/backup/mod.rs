@@ -16,6 +16,7 @@ mod reader;
 mod restore;
 mod s3;
 mod salvage;
+mod salvage_sources;
 mod series;
 mod snapshot;
 mod target;
@@ -32,10 +33,10 @@ pub use self::location::BackupLocation;
 pub use self::reader::{Backup, BackupOrigin, BackupSelection};
 pub use self::restore::{RestoreOptions, RestoreSummary, check_backup, restore_backup};
 pub use self::s3::S3Prefix;
-pub use self::salvage::{SalvageReport, SalvagedInterval, salvage_backup};
+pub use self::salvage::{SalvageOptions, SalvageReport, SalvagedInterval, salvage_backup};
 pub use self::series::{SeriesOptions, extend_series};
 pub(crate) use self::snapshot::{Snapshot, SnapshotScope};
-pub(crate) use self::target::find_cluster_version;
+pub(crate) use self::target::{VERSION_MARGIN, find_cluster_version};
 
 /// The content of a backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]

@@ -16,6 +16,19 @@ pub(super) struct DirectoryClaim {
     path: PathBuf,
 }
 
+/// Creates `directory` and its absent ancestors, and syncs their entries. A series removes its old chains after a backup
+/// into new directories, which a power loss must not undo.
+fn create_synced_directory(directory: &Path) -> Result<()> {
+    let absent = Vec::from_iter(
+        directory.ancestors().take_while(|path| !path.as_os_str().is_empty() && !path.exists()),
+    );
+    fs_err::create_dir_all(directory)?;
+    for path in absent {
+        fs_err::File::open(path.join(".."))?.sync_all()?;
+    }
+    Ok(())
+}
+
 impl DirectoryClaim {
     /// Claims `directory`, which must be empty or absent.
     pub fn create(directory: &Path) -> Result<Self> {
@@ -23,7 +36,7 @@ impl DirectoryClaim {
             path: directory.into(),
             message: message.into(),
         };
-        fs_err::create_dir_all(directory)?;
+        create_synced_directory(directory)?;
         let path = directory.join(CLAIM_FILE_NAME);
         let claim = match fs_err::File::create_new(&path) {
             Ok(_) => Self { path },

@@ -35,6 +35,8 @@ pub struct BackupSelection {
 pub struct BackupOrigin {
     /// The directory or URL of the chain's last backup.
     pub location: String,
+    /// The `cluster_name` of its source, unless that was below cluster version 6.
+    pub cluster_name: Option<String>,
     /// The count of backups in the chain, with the full one.
     pub link_count: usize,
     /// The backup has every write that was acknowledged before this Unix time.
@@ -92,6 +94,7 @@ impl Backup {
         let last = &links[links.len() - 1];
         let origin = BackupOrigin {
             location: last.location.to_string(),
+            cluster_name: last.manifest.cluster_name.clone(),
             link_count: links.len(),
             started_at_ms: last.manifest.started_at_ms,
         };

@@ -118,6 +118,7 @@ pub async fn restore_backup(
     if has_lifetimes || has_part_results {
         check_cluster_version(&admin.survey_cluster().await?, ClusterVersion::V5)?;
     }
+    let is_marked = target.start_restore().await?;
     let version_floor = target.prepare_ranges(manifest).await?;
     split_ranges(admin, sample, progress).await;
     let mut observer = RestoreObserver {
@@ -152,7 +153,7 @@ pub async fn restore_backup(
         let result = verify_restore(admin, &target, backup, version_floor, progress);
         result.await.map_err(|error| Error::Incomplete(Box::new(error)))?;
     }
-    if has_lifetimes {
+    if is_marked || has_lifetimes {
         let result = target.resume_expiry(version_floor + 1).await;
         result.map_err(|error| Error::Incomplete(Box::new(error)))?;
     }

@@ -1,12 +1,14 @@
 //! Writes a backup from the data directories of stopped nodes, without a cluster.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use epochkv_api::{KeyInterval, KeySet};
+use epochkv_api::{ClusterVersion, KeyInterval, KeySet};
 use epochkv_client::get_unix_ms;
-use epochkv_kv::{BackupItem, MeasuredEnds, RemovedIdSet, SalvagedQueues, merge_items};
+use epochkv_kv::{
+    BackupItem, MeasuredEnds, RemovedIdSet, ResolvedQueues, SalvagedQueues, merge_items,
+};
 use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRange, run_salvage};
 use epochkv_storage::OsFileSystem;
 
@@ -15,10 +17,24 @@ use super::manifest::{Manifest, RangeEntry};
 use super::output_directory::DirectoryClaim;
 use super::queue_effects::distribute_effects;
 use super::range_file::{RangeWriter, read_items, remove_file};
+use super::salvage_sources::{SalvagedCluster, identify_cluster};
 use crate::{Error, ProgressReporter, Result};
 
 /// The count of records that are encoded in one piece.
 const WRITE_ITEM_COUNT: usize = 1024;
+
+const UNFINISHED_RESTORE_DEFECT: &str = "a restore had not finished in this range";
+const PARTIAL_TRANSACTION_DEFECT: &str = "a transaction is applied on only some of its keys, so the directories are from different moments, like snapshots of running nodes";
+const UNCHECKED_TRANSACTIONS_DEFECT: &str = "below cluster version 6, directories from different moments can hold parts of transactions unnoticed; pass --latest-directories if none is an older copy";
+
+/// What the operator states about the data directories.
+#[derive(Clone, Debug, Default)]
+pub struct SalvageOptions {
+    /// None of them is an older copy.
+    pub are_latest: bool,
+    /// The `cluster_name` before a rename. A directory with any further name is that of a copy.
+    pub former_cluster_name: Option<String>,
+}
 
 /// Where the keys of one interval of a salvaged backup come from.
 #[derive(Clone, Debug)]
@@ -68,24 +84,6 @@ fn open_directory(path: &Path) -> Result<OsFileSystem> {
     })
 }
 
-/// Returns the cluster of the directories at `paths`, which have `surveys`, or 0 if none has it.
-fn get_cluster_id(paths: &[PathBuf], surveys: &[DirectorySurvey]) -> Result<u64> {
-    let clusters = surveys.iter().zip(paths);
-    let clusters: BTreeMap<_, _> =
-        clusters.filter_map(|(survey, path)| Some((survey.find_cluster_id()?, path))).collect();
-    if clusters.len() > 1 {
-        let names: Vec<_> = clusters
-            .iter()
-            .map(|(id, path)| format!("{} to cluster {id}", path.display()))
-            .collect();
-        return Err(Error::Precondition(format!(
-            "the data directories belong to different clusters: {}",
-            names.join(", ")
-        )));
-    }
-    Ok(clusters.into_keys().next().unwrap_or(0))
-}
-
 fn list_damages(paths: &[PathBuf], surveys: &[DirectorySurvey]) -> Vec<(PathBuf, String)> {
     let directories = paths.iter().zip(surveys);
     directories
@@ -94,10 +92,10 @@ fn list_damages(paths: &[PathBuf], surveys: &[DirectorySurvey]) -> Vec<(PathBuf,
 }
 
 /// Writes the latest state of each key in `data_directories` as a backup to `output_directory`, which must be empty
-/// or absent. The data directories are only read. With `are_latest`, the operator states that none of them is an older copy.
+/// or absent. The data directories are only read.
 pub fn salvage_backup(
     data_directories: &[PathBuf],
-    are_latest: bool,
+    options: &SalvageOptions,
     output_directory: &Path,
     progress: &dyn ProgressReporter,
 ) -> Result<SalvageReport> {
@@ -105,11 +103,13 @@ pub fn salvage_backup(
     let directories = data_directories.iter().map(|path| open_directory(path));
     let directories = directories.collect::<Result<Vec<_>>>()?;
     let directory_count = directories.len() as u64;
-    let (mut cluster_id, mut damages, mut missing_keys) = (0, Vec::new(), Vec::new());
+    let (mut cluster, mut damages, mut missing_keys) =
+        (SalvagedCluster::default(), Vec::new(), Vec::new());
+    let (mut lacks_part_checksum, mut has_transactions) = (false, false);
     let (mut files, mut queues) = (Vec::new(), SalvagedQueues::default());
     let convert_error =
         |index: usize, error| create_directory_error(&data_directories[index], error);
-    run_salvage(&directories, are_latest, convert_error, |step| {
+    run_salvage(&directories, options.are_latest, convert_error, |step| {
         match step {
             SalvageStep::Surveyed(count) => {
                 progress.report_progress("reading directories", count as u64, directory_count);
@@ -121,12 +121,22 @@ pub fn salvage_backup(
                 surveys
                     .iter()
                     .for_each(|survey| queues.measured_ends.insert_ends(&survey.measured_ends));
-                cluster_id = get_cluster_id(data_directories, surveys)?;
+                cluster = identify_cluster(
+                    data_directories,
+                    surveys,
+                    options.former_cluster_name.as_deref(),
+                )?;
+                let mut versions = surveys.iter().filter_map(DirectorySurvey::find_cluster_version);
+                lacks_part_checksum = versions.any(|version| version < ClusterVersion::V6);
                 damages = list_damages(data_directories, surveys);
                 missing_keys = plan.get_missing_keys().to_vec();
             }
             SalvageStep::Read(index, ranges) => {
-                for (source_index, range) in ranges {
+                for (source_index, mut range) in ranges {
+                    has_transactions |= range.store.get_transaction_progress().drained_count > 0;
+                    if range.store.is_expiry_paused() {
+                        range.description.defect.get_or_insert(UNFINISHED_RESTORE_DEFECT.into());
+                    }
                     for keys in &range.description.intervals {
                         queues.add_store(&range.store, keys);
                         let file_number = files.len() as u64 + 1;
@@ -158,11 +168,23 @@ pub fn salvage_backup(
         )));
     }
     files.sort_by(|(_, left), (_, right)| left.keys.start.cmp(&right.keys.start));
-    let (entries, intervals): (Vec<_>, Vec<_>) = files.into_iter().unzip();
+    let (entries, mut intervals): (Vec<_>, Vec<_>) = files.into_iter().unzip();
     let defective = intervals.iter().filter(|interval| interval.description.defect.is_some());
-    let incomplete_keys =
+    let mut incomplete_keys =
         KeySet::from_iter(defective.map(|interval| &interval.keys).chain(&missing_keys).cloned());
-    let (effects, dependent_keys) = queues.resolve_queues(&incomplete_keys);
+    let ResolvedQueues { effects, dependent_keys, has_partial_transaction } =
+        queues.resolve_queues(&incomplete_keys);
+    // One directory or one range has no two moments.
+    let may_mix_moments = !options.are_latest && directory_count > 1 && intervals.len() > 1;
+    let defect = has_partial_transaction
+        .then_some(PARTIAL_TRANSACTION_DEFECT)
+        .or((lacks_part_checksum && has_transactions && may_mix_moments)
+            .then_some(UNCHECKED_TRANSACTIONS_DEFECT));
+    // An incomplete range explains a partial transaction. Otherwise nothing shows which range is the older one.
+    if let Some(defect) = defect.filter(|_| incomplete_keys.is_empty()) {
+        intervals.iter_mut().for_each(|interval| interval.description.defect = Some(defect.into()));
+        incomplete_keys = KeySet::from(&KeyInterval::default());
+    }
     let effects = distribute_effects(
         &effects,
         &Vec::from_iter(intervals.iter().map(|interval| &interval.keys)),
@@ -174,7 +196,7 @@ pub fn salvage_backup(
     missing_keys.iter().for_each(|keys| add_lost_requests(&mut entries[0], keys));
     let dependent_intervals = dependent_keys.iter().map(|key| KeyInterval::from_key(key));
     let incomplete_keys = incomplete_keys.compute_union(&dependent_intervals.collect());
-    let manifest = create_manifest(cluster_id, entries, &intervals, &incomplete_keys);
+    let manifest = create_manifest(cluster, entries, &intervals, &incomplete_keys);
     manifest.save(output_directory)?;
     let backup = manifest.get_summary();
     Ok(SalvageReport { backup, intervals, missing_keys, dependent_keys, damages })
@@ -198,7 +220,7 @@ fn add_effects(
 }
 
 fn create_manifest(
-    cluster_id: u64,
+    cluster: SalvagedCluster,
     ranges: Vec<RangeEntry>,
     intervals: &[SalvagedInterval],
     incomplete_keys: &KeySet,
@@ -210,7 +232,8 @@ fn create_manifest(
     let started_at_ms = oldest_s.map_or(finished_at_ms, |horizon_s| u64::from(horizon_s) * 1000);
     let incomplete_keys = incomplete_keys.iter_intervals().collect();
     Manifest {
-        cluster_id,
+        cluster_id: cluster.id,
+        cluster_name: cluster.name,
         started_at_ms,
         finished_at_ms,
         ranges,

@@ -23,6 +23,8 @@ pub struct SeriesOptions {
     pub full_interval: Duration,
     /// The count of finished chains that stay when a new one has started. `None` keeps all.
     pub kept_chain_count: Option<NonZeroUsize>,
+    /// The operator states that the cluster replaces the source of the latest backup, or has been renamed since.
+    pub takes_over: bool,
 }
 
 /// The directory of a chain or a backup.
@@ -130,6 +132,27 @@ async fn plan_increment(
     Ok(Some((locate_next_directory(chain, &directories, source.started_at_ms), base)))
 }
 
+/// Refuses a `source` that has not written the latest readable backup of `chains`. A restore takes the latest backup, so a
+/// copy of the cluster or an empty replacement would hide the original's data.
+async fn check_latest_source(source: &BackupSource, chains: &[NumberedDirectory]) -> Result<()> {
+    for chain in chains {
+        for backup in list_numbered_directories(&chain.location).await? {
+            let manifest = match Manifest::find(&backup.location).await {
+                Ok(Some(manifest)) => manifest,
+                Ok(None) | Err(Error::InvalidBackup { .. }) => continue,
+                Err(error) => return Err(error),
+            };
+            return source.describe_other_cluster(&manifest).map_or(Ok(()), |cause| {
+                Err(Error::Precondition(format!(
+                    "this cluster cannot continue the series after {}: {cause}; use another destination, or pass --take-over once if this cluster has replaced that one or was renamed",
+                    backup.location
+                )))
+            });
+        }
+    }
+    Ok(())
+}
+
 /// Adds a backup to `series`: an increment of its latest backup, or a full one if that is due or cannot be a base.
 pub async fn extend_series(
     admin: &AdminClient,
@@ -142,6 +165,9 @@ pub async fn extend_series(
     }
     let source = BackupSource::connect(admin).await?;
     let (now_ms, chains) = (source.started_at_ms, list_numbered_directories(series).await?);
+    if !options.takes_over {
+        check_latest_source(&source, &chains).await?;
+    }
     let is_recent = |chain: &&NumberedDirectory| {
         Duration::from_millis(now_ms.abs_diff(chain.created_at_ms)) < options.full_interval
     };
@@ -164,17 +190,17 @@ pub async fn extend_series(
         let oldest_kept_ms = (options.full_interval.as_millis() * (kept_count.get() as u128 - 1))
             .try_into()
             .map_or(0, |duration_ms| now_ms.saturating_sub(duration_ms));
-        remove_old_chains(&chains, source.cluster_id, kept_count.get() - 1, oldest_kept_ms).await?;
+        remove_old_chains(&chains, &source, kept_count.get() - 1, oldest_kept_ms).await?;
     }
     Ok(created)
 }
 
-/// Removes the `chains` of the cluster `cluster_id` after the first `kept_count` finished ones, unless they were created
+/// Removes the `chains` of `source` after the first `kept_count` finished ones, unless they were created
 /// after `oldest_kept_ms`: a run of early full backups must not displace the history. The chains of another cluster stay,
 /// because an empty replacement of a lost cluster would otherwise remove the only copy of its data.
 async fn remove_old_chains(
     chains: &[NumberedDirectory],
-    cluster_id: u64,
+    source: &BackupSource,
     mut kept_count: usize,
     oldest_kept_ms: u64,
 ) -> Result<()> {
@@ -184,7 +210,7 @@ async fn remove_old_chains(
             last => last?,
         };
         match &last {
-            Some(link) if link.manifest.cluster_id != cluster_id => continue,
+            Some(link) if source.describe_other_cluster(&link.manifest).is_some() => continue,
             Some(_) if kept_count > 0 => kept_count -= 1,
             _ if chain.created_at_ms > oldest_kept_ms => {}
             _ => chain.location.remove_directory().await?,

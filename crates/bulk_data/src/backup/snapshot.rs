@@ -22,6 +22,7 @@ use super::manifest::{ChainPosition, RangeEntry};
 use super::queue_effects::distribute_effects;
 use super::range_copies::{CopyPace, RangeReader};
 use super::range_file::{RangeWriter, read_items};
+use super::target::VERSION_MARGIN;
 use crate::temporary_copy::{ChunkLocation, ChunkSpool};
 use crate::{Error, NoProgress, ProgressReporter, Result};
 
@@ -191,9 +192,11 @@ impl<'a> Snapshot<'a> {
             (intervals.clone(), CopyPace::AllAtOnce(None)),
             |keys| create_query(keys, None),
             &NoProgress,
-            async |stream, keys| Ok((keys.clone(), stream.decode_queues()?)),
+            async |stream, keys| {
+                Ok(((keys.clone(), stream.decode_queues()?), stream.version_floor))
+            },
         );
-        let summaries = summaries.await?;
+        let (summaries, version_floors): (Vec<_>, Vec<_>) = summaries.await?.into_iter().unzip();
         let omits_requests = matches!(self.scope, SnapshotScope::Keys(_));
         let copies = reader.read_copies(
             (intervals, pace),
@@ -205,6 +208,16 @@ impl<'a> Snapshot<'a> {
             async |stream, keys| self.save_copy(stream, keys).await,
         );
         let (parts, copies): (Vec<_>, _) = copies.await?.into_iter().unzip();
+        // A node refuses a copy during a restore. A whole restore can also run between two copies, and raises every floor.
+        let max_floor = version_floors.into_iter().max().unwrap_or(0);
+        let is_restored = |part: &SnapshotPart| {
+            part.header.max_version.saturating_sub(max_floor) >= VERSION_MARGIN
+        };
+        if !omits_requests && parts.iter().any(is_restored) {
+            return Err(Error::Precondition(
+                "a restore has run during the backup; repeat the backup".into(),
+            ));
+        }
         if self.base_files.is_empty() {
             self.base_files = parts.iter().filter_map(|part| Some(part.base.clone()?.0)).collect();
         }

@@ -25,6 +25,7 @@ use super::manifest::Manifest;
 use super::range_copies::read_range_copies;
 use super::reader::Backup;
 use super::restore::visit_items;
+use crate::export::has_cluster_version;
 use crate::load::connect_bulk_client;
 use crate::receipts::is_backup_receipt;
 use crate::{Error, NoProgress, ProgressReporter, Result};
@@ -32,7 +33,7 @@ use crate::{Error, NoProgress, ProgressReporter, Result};
 /// More than the changes per millisecond that one key can have.
 const VERSIONS_PER_MS: u64 = 1_000;
 /// Covers the source's further changes, and the difference between the clocks of backup and restore.
-const VERSION_MARGIN: u64 = 1 << 40;
+pub(crate) const VERSION_MARGIN: u64 = 1 << 40;
 
 /// How far a cutoff may be ahead of the cluster's time.
 const MAX_CUTOFF_LEAD_MS: u64 = 30_000;
@@ -185,6 +186,21 @@ impl<'a> Target<'a> {
         }
     }
 
+    /// Marks every range as unfinished until [`Self::resume_expiry`]. Returns false if the cluster version has no such mark.
+    pub async fn start_restore(&mut self) -> Result<bool> {
+        if !has_cluster_version(self.admin, ClusterVersion::V6).await? {
+            return Ok(false);
+        }
+        // An earlier restore has ended with at most its version floor plus 1. The next floor is at least `max_version`, so the
+        // end of this or any later restore removes the mark.
+        self.contents.max_version += 1;
+        let record = RestoredRecord::StartRestore(self.contents.max_version + 1);
+        let operation = Operation::Restore(Box::new(record));
+        apply_to_every_range(self.admin, &self.client, &operation, "the start of the restore")
+            .await?;
+        Ok(true)
+    }
+
     /// Advances the ranges past [`Self::horizon_ms`], and returns their new version floor.
     pub async fn prepare_ranges(&mut self, manifest: &Manifest) -> Result<u64> {
         let version_floor = choose_version_floor(manifest, self.admin.get_cluster_time_ms().await?);
@@ -215,7 +231,7 @@ impl<'a> Target<'a> {
         Ok(version_floor)
     }
 
-    /// Ends the pause of expiry that restored keys with a deadline and at most `version` have caused. Until every record
+    /// Ends the restore whose keys have at most `version`, and with it the pause of expiry. Until every record
     /// is there, an expiring hold could return its units to a counter that is still absent.
     pub async fn resume_expiry(&self, version: u64) -> Result<()> {
         let operation = Operation::Restore(Box::new(RestoredRecord::ResumeExpiry(version)));

@@ -245,7 +245,13 @@ impl BlockWriter<'_> {
         let mut unwritten_records = Vec::new();
         while let Some((index, record, state)) = states.try_next().await? {
             match state.value {
-                Some(value) if value == record.value => self.summary.resumed_count += 1,
+                // A put leaves no lifetime, so an equal value with one was not written, or was changed afterwards.
+                Some(value)
+                    if value == record.value
+                        && (state.lifetime.is_unlimited() || !self.options.overwrites) =>
+                {
+                    self.summary.resumed_count += 1
+                }
                 Some(_) if !self.options.overwrites => self.summary.existing_count += 1,
                 None if state.version == 0 => unwritten_records.push((index, record)),
                 value => {

@@ -320,6 +320,35 @@ impl Checkpoint {
     }
 }
 
+/// An interrupted import of the same records and mode into another cluster.
+pub(super) struct ForeignImport {
+    pub path: PathBuf,
+    pub cluster_id: u64,
+    pub cluster_name: Option<String>,
+}
+
+/// Returns the imports that differ from `identity` only in their cluster, unless `identity` has a checkpoint itself.
+pub(super) fn list_foreign_imports(
+    options: &ImportOptions,
+    identity: &ImportIdentity,
+) -> Vec<ForeignImport> {
+    let state_paths =
+        options.state_directory.iter().flat_map(|directory| list_checkpoint_paths(directory));
+    let read_import = |path: PathBuf| {
+        let Content { identity: other, cluster_name, .. } = read_content(&path).ok()??;
+        (other.content_hash == identity.content_hash && other.overwrites == identity.overwrites)
+            .then_some(ForeignImport { path, cluster_id: other.cluster_id, cluster_name })
+    };
+    let imports = Vec::from_iter(
+        options.checkpoint_path.iter().cloned().chain(state_paths).filter_map(read_import),
+    );
+    if imports.iter().any(|import| import.cluster_id == identity.cluster_id) {
+        Vec::new()
+    } else {
+        imports
+    }
+}
+
 fn list_checkpoint_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
     paths.filter(|path| path.extension().is_some_and(|name| name == "progress"))

@@ -6,6 +6,7 @@ mod input_path;
 mod lock;
 mod near_counters;
 mod restarts;
+mod restored_cluster;
 mod source;
 
 use std::num::NonZeroU64;
@@ -18,6 +19,7 @@ use serde::Serialize;
 use self::blocks::BlockWriter;
 pub use self::blocks::UncertainRecordAction;
 use self::checkpoint::{Checkpoint, ImportIdentity};
+use self::restored_cluster::find_inherited_import;
 use self::source::CheckedFile;
 pub use self::source::{ImportSource, check_import};
 use crate::load::{connect_bulk_client, connect_load_clients, split_ranges};
@@ -39,6 +41,8 @@ pub struct ImportOptions {
     pub uncertain_record_action: Option<UncertainRecordAction>,
     /// The `cluster_name` that this cluster had before a rename. A checkpoint with any other name is that of a copy.
     pub former_cluster_name: Option<String>,
+    /// The ID of the cluster that this one was restored from, and replaces. Its checkpoint is then this import's.
+    pub restored_cluster_id: Option<u64>,
 }
 
 /// What an import did with the file's records.
@@ -70,13 +74,25 @@ pub async fn import_records(
     progress: &dyn ProgressReporter,
 ) -> Result<ImportSummary> {
     let CheckedFile { record_hashes, content_hash, sample } = source.check_records(progress)?;
-    let identity = ImportIdentity {
+    let mut identity = ImportIdentity {
         cluster_id: admin.get_cluster_id().await?,
         content_hash: format!("{content_hash:032x}"),
         overwrites: options.overwrites,
     };
     let client = connect_bulk_client(admin).await?;
     let cluster_name = admin.get_options().cluster_name.clone();
+    let read_first_key = || {
+        let first = source.read_checked_records(record_hashes.clone())?.next().transpose()?;
+        Ok(first.map(|record| record.key))
+    };
+    let mut options = options.clone();
+    if let Some(inherited) =
+        find_inherited_import(&client, &options, &identity, read_first_key).await?
+    {
+        (identity.cluster_id, options.former_cluster_name) =
+            (inherited.cluster_id, inherited.cluster_name);
+    }
+    let options = &options;
     let mut checkpoint = Checkpoint::open(&source.path, options, identity, cluster_name)?;
     checkpoint.keep_files_of_other_clusters(&client).await?;
     let position = checkpoint.load_position(&client).await?;

@@ -74,6 +74,7 @@ impl KeySample {
             }
             RestoredRecord::VersionFloor(_)
             | RestoredRecord::ExpiryFloor(_)
+            | RestoredRecord::StartRestore(_)
             | RestoredRecord::ResumeExpiry(_) => return,
         };
         // `byte_count` differs for every item, so the items of one key are sampled independently.

@@ -32,14 +32,22 @@ pub struct BackupArguments {
     /// With --series: after a full backup, remove this cluster's chains except the latest N [default: keep all]
     #[arg(long, requires = "series", value_name = "N")]
     keep_chains: Option<NonZeroUsize>,
+    /// With --series: state that this cluster replaces the source of the latest backup, or was renamed; do not use it in a timer
+    #[arg(long, requires = "series")]
+    take_over: bool,
 }
 
 /// Writes the backup.
 pub async fn run_backup(arguments: BackupArguments, connection: &ConnectionOptions) -> Result<()> {
-    let BackupArguments { destination, base, series, full_every, keep_chains } = arguments;
+    let BackupArguments { destination, base, series, full_every, keep_chains, take_over } =
+        arguments;
     let admin = connection.connect_admin().await?;
     let outcome = if series {
-        let options = SeriesOptions { full_interval: full_every, kept_chain_count: keep_chains };
+        let options = SeriesOptions {
+            full_interval: full_every,
+            kept_chain_count: keep_chains,
+            takes_over: take_over,
+        };
         extend_series(&admin, &destination, options, &Progress::start()).await
     } else {
         create_backup(&admin, &destination, base.as_ref(), &Progress::start()).await

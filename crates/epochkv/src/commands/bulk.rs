@@ -33,7 +33,7 @@ pub enum BulkCommand {
     /// Write a backup from the data directories of stopped nodes, also damaged ones; needs no cluster
     ///
     /// The exit status is 1 if the backup was written but may lack acknowledged writes. It is 3 for directories of
-    /// different clusters, of a running node or without any range, and if the backup cannot be written.
+    /// different clusters or histories, of a running node or without any range, and if the backup cannot be written.
     Salvage(super::salvage::SalvageArguments),
 }
 

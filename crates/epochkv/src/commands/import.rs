@@ -50,6 +50,9 @@ pub struct ImportArguments {
     /// State that this cluster had that cluster_name during an interrupted import, and is not a copy
     #[arg(long, value_name = "NAME")]
     renamed_from: Option<String>,
+    /// State that this cluster was restored from the one with this ID and replaces it, to resume an interrupted import
+    #[arg(long, value_name = "CLUSTER_ID")]
+    restored_from: Option<u64>,
 }
 
 fn parse_charset(name: &str) -> Result<&'static Charset, String> {
@@ -95,6 +98,7 @@ pub(super) async fn run_import(
         state_directory: epochkv_platform::machine::create_state_directory().ok(),
         uncertain_record_action: uncertain_records,
         former_cluster_name: arguments.renamed_from,
+        restored_cluster_id: arguments.restored_from,
     };
     let admin = connection.connect_admin().await?;
     let outcome = bulk_data::import_records(&admin, &source, &options, &Progress::start()).await;

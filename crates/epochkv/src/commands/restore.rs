@@ -76,8 +76,13 @@ pub async fn run_restore(
 /// Returns the line that says which backup was read.
 pub(super) fn describe_origin(backup: &Backup) -> String {
     let origin = backup.get_origin();
+    let source = origin
+        .cluster_name
+        .as_ref()
+        .map(|name| format!(" of cluster_name {name:?}"))
+        .unwrap_or_default();
     format!(
-        "read {} and {}, with the writes that were acknowledged before {}",
+        "read {} and {}{source}, with the writes that were acknowledged before {}",
         origin.location,
         format_count(origin.link_count - 1, "base"),
         format_time(origin.started_at_ms)

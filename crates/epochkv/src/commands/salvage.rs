@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use epochkv_api::KeyInterval;
-use epochkv_bulk_data::{Error, SalvageReport, SalvagedInterval, salvage_backup};
+use epochkv_bulk_data::{Error, SalvageOptions, SalvageReport, SalvagedInterval, salvage_backup};
 use serde_json::{Value, json, to_value};
 
 use super::bulk::{convert_error, describe_backup};
@@ -31,19 +31,25 @@ pub struct SalvageArguments {
     /// State that each directory is the one on which its node last ran, and was not restored from an older copy; a majority of each range then suffices
     #[arg(long)]
     latest_directories: bool,
+    /// State that the directories with this cluster_name are of the same cluster before a rename, and not of a copy
+    #[arg(long, value_name = "NAME")]
+    renamed_from: Option<String>,
 }
 
 /// Writes the backup. The status is a failure if it may lack an acknowledged write.
 pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitStatus> {
-    let SalvageArguments { data_directories, output, latest_directories } = arguments;
-    let report = salvage_backup(&data_directories, latest_directories, &output, &Progress::start())
-        .map_err(|error| match error {
+    let SalvageArguments { data_directories, output, latest_directories, renamed_from } = arguments;
+    let options =
+        SalvageOptions { are_latest: latest_directories, former_cluster_name: renamed_from };
+    let report = salvage_backup(&data_directories, &options, &output, &Progress::start()).map_err(
+        |error| match error {
             // Status 1 means that there is a backup.
             Error::Io(_) => {
                 ExitStatus::Refused.into_error(format!("the backup is not usable: {error}"))
             }
             error => convert_error(error),
-        })?;
+        },
+    )?;
     note_output_error(print_lines(is_json, &create_json(&report)?, &format_report(&report)));
     Ok(ExitStatus::from_check(report.is_complete()))
 }

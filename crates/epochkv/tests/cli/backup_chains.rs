@@ -246,7 +246,9 @@ async fn base_of_the_source_is_refused_for_a_restored_cluster() {
     output.assert_error_contains("may have been restored from it; take a full backup");
     assert!(!target.get_path("next").exists());
     let line = format!("backup {} --series --keep-chains 1", source.get_path("series").display());
-    assert_eq!(target.run_json(line, 0)["base"], Value::Null);
+    target.run_line(&line, 3).assert_error_contains("pass --take-over");
+    assert_eq!(target.run_json(format!("{line} --take-over"), 0)["base"], Value::Null);
+    assert_ne!(target.run_json(line, 0)["base"], Value::Null);
     assert!(base.exists(), "the chain of another cluster was removed");
 }
 
@@ -325,6 +327,7 @@ async fn timer_unit_and_documented_procedure_undo_a_bad_deploy() {
     let script = format!("{environment}\nBACKUP_SERIES=series\n{}", command.unwrap());
     let run_timer = || run_command(&mut create_shell(&runner, &script), 0);
     runner.run_line("put voyage/1 500", 0);
+    runner.run_line("put voyage/1\\0 good", 0);
     run_timer();
     runner.run_line("put voyage/2 400", 0);
     assert!(run_timer().get_text().contains("as the changes since"));
@@ -334,6 +337,7 @@ async fn timer_unit_and_documented_procedure_undo_a_bad_deploy() {
         "del voyage/2",
         "put voyage/it's-$new 1",
         "put --encoding percent voyage/%FF%0A 1",
+        "put --encoding percent voyage/1%00 1",
         "put booking/1 kept",
     ] {
         runner.run_line(line, 0);
@@ -347,6 +351,24 @@ async fn timer_unit_and_documented_procedure_undo_a_bad_deploy() {
     let procedure: String = blocks.map(|block| block.split_once("```").unwrap().0).collect();
     let mut shell = create_shell(&runner, &procedure);
     run_command(shell.env("SERIES", "series").env("DEPLOYED_AT", deployed_at), 0);
+    // As after an interruption, the keys are absent now.
+    run_command(&mut create_shell(&runner, "sh -e delete.sh"), 0);
     assert_eq!(read_export(&runner, "--prefix voyage/"), expected);
     assert_eq!(runner.run_line("get booking/1", 0).get_text(), "kept");
+}
+
+#[tokio::test]
+#[ignore = "needs strace; .ci/suites/backups runs it"]
+async fn series_syncs_the_entries_of_a_new_chain_before_it_removes_an_old_one() {
+    let runner = Runner::start(1).await;
+    let line = "backup series --series --full-every 0s --keep-chains 1";
+    runner.run_line(line, 0);
+    let script = format!("strace -f -y -o trace -e trace=fsync,unlinkat epochkv {line}");
+    run_command(&mut create_shell(&runner, &script), 0);
+    let trace = fs::read_to_string(runner.get_path("trace")).unwrap();
+    let find_call = |name: &str, path: &str| {
+        trace.lines().position(|line| line.contains(name) && line.contains(path))
+    };
+    let removal_index = find_call("unlinkat(", "/series/000001-").expect("no chain is removed");
+    assert!(find_call("fsync(", "/series>").is_some_and(|index| index < removal_index), "{trace}");
 }

@@ -176,7 +176,7 @@ async fn directory_that_has_no_range_file_yet_is_refused_to_a_second_command() {
     let hook = ProgressHook(|| {
         runner.run_line("backup backup", 2).assert_error_contains("another backup");
     });
-    salvage_backup(&[data], false, &runner.get_path("backup"), &hook).unwrap();
+    salvage_backup(&[data], &Default::default(), &runner.get_path("backup"), &hook).unwrap();
     runner.run_line("restore --dry-run backup", 0);
 }
 

@@ -159,7 +159,7 @@ async fn interrupt_import_in(runner: Runner, options: &str) -> Runner {
 }
 
 /// Starts a cluster with the name `original`.
-async fn start_original() -> Runner {
+pub async fn start_original() -> Runner {
     let runner = Runner::start(1).await;
     runner.run_line("fault stop 1", 0);
     start_with_cluster_name(&runner, "original");
@@ -167,7 +167,7 @@ async fn start_original() -> Runner {
 }
 
 /// Starts a cluster with the data of `original` and another name.
-async fn start_copy(original: &Runner) -> Runner {
+pub async fn start_copy(original: &Runner) -> Runner {
     let copy = Runner::start(1).await;
     original.run_line("fault stop 1", 0);
     copy.run_line("fault wipe 1", 0);
@@ -483,6 +483,37 @@ async fn import_that_resumes_after_its_id_has_expired_stops_at_an_uncertain_reco
         let output = runner.run_line(format!("import a.csv --uncertain-records {action}"), 0);
         assert_eq!(output.stderr.contains("skipped 1 uncertain records"), action == "skip");
         assert_eq!(runner.run_line("scan", 0).get_text().lines().count(), key_count);
+    }
+}
+
+#[tokio::test]
+async fn late_overwriting_import_does_not_take_a_key_with_a_deadline_for_written() {
+    let runner = interrupt_import("--overwrite").await;
+    runner.run_line("put cap/000999 500 --ttl 1h", 0);
+    let mut checkpoint = read_checkpoint(&runner);
+    checkpoint["finished_count"] = 0.into();
+    checkpoint["started_block"] = json!({"record_count": 1_000, "request_id": EXPIRED_ID});
+    write_checkpoint(&runner.get_path("a.csv.progress"), checkpoint);
+    runner.run_line("import a.csv --overwrite", 4).assert_error_contains("key \"cap/000999\"");
+    runner.run_line("import a.csv --overwrite --uncertain-records write", 0);
+    assert!(!runner.run_line("export --format jsonl", 0).get_text().contains("epochkv_lifetime"));
+}
+
+#[tokio::test]
+async fn import_stops_in_a_restored_cluster_and_resumes_once_that_replaces_the_source() {
+    for mode in ["", "--overwrite"] {
+        let source = interrupt_import(mode).await;
+        source.run_line("del cap/000000", 0);
+        let cluster_id = source.run_json("backup backup", 0)["cluster_id"].take();
+        let target = Runner::start(1).await;
+        target.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+        let line = format!("import {} {mode}", source.get_path("a.csv").display());
+        let option = format!("--restored-from {cluster_id}");
+        target.run_line(&line, 3).assert_error_contains(&option);
+        target.run_line(format!("{line} {option}"), 0).assert_error_contains("resuming after");
+        target.run_line("get cap/000000", 1);
+        assert_eq!(target.run_line("scan", 0).get_text().lines().count(), 999);
+        assert!(!source.get_path("a.csv.progress").exists());
     }
 }
 

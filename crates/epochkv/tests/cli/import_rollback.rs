@@ -34,7 +34,7 @@ async fn interrupt_import(runner: &Runner, mode: &str) {
     import.wait().unwrap();
 }
 
-fn start_node(runner: &Runner) {
+pub fn start_node(runner: &Runner) {
     runner.run_line("fault start 1", 0);
     runner.run_line("cluster status --wait 1m", 0);
     runner.run_line("get absent --timeout 1m", 1);

@@ -7,6 +7,7 @@ mod backup_s3;
 mod cluster;
 mod cluster_identity;
 mod data;
+mod histories;
 mod import_export;
 mod import_rollback;
 mod membership_guards;

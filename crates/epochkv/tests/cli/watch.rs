@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
 
+use super::import_rollback::{roll_back_after, start_node};
 use super::runner::{Runner, create_counter_csv};
 use crate::common::{self, TIMEOUT};
 
@@ -169,6 +170,27 @@ async fn restore_is_a_change_and_a_cursor_from_before_it_is_an_error() {
     target
         .run_line(format!("watch key --cursor {cursor}"), 3)
         .assert_error_contains("another cluster");
+}
+
+#[tokio::test]
+async fn cursor_outlasts_restarts_and_expires_at_a_return_to_an_earlier_copy() {
+    let runner = Runner::start(1).await;
+    let read_cursor = async |options: &str, value: &str| {
+        runner.run_line(format!("put key {value}"), 0);
+        let mut watcher = Watcher::start(&runner, &format!("key {options}"));
+        watcher.wait_for_state("key", Some(value)).await;
+        format!("--cursor {}", watcher.read_until_progress().await.1)
+    };
+    runner.run_line("fault kill 1", 0);
+    start_node(&runner);
+    let kept = read_cursor("", "kept").await;
+    let discarded = roll_back_after(&runner, read_cursor(&kept, "discarded")).await;
+    let mut command = Command::from(runner.create_command(format!("watch key {discarded}")));
+    let output = tokio::time::timeout(TIMEOUT, command.kill_on_drop(true).output()).await;
+    let output = output.expect("the cursor is accepted").unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("recent history"), "{output:?}");
+    assert_eq!(output.status.code(), Some(3));
+    read_cursor(&kept, "later").await;
 }
 
 #[tokio::test]

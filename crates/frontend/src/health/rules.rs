@@ -177,8 +177,9 @@ fn describe_fenced_keys(status: &NodeStatus) -> Option<String> {
 
 fn describe_paused_expiry(status: &NodeStatus) -> Option<String> {
     let ranges = format_count(status.paused_expiry_replica_count, "range");
-    (status.paused_expiry_replica_count > 0)
-        .then(|| format!("expires no key or hold in {ranges}, because a restore has not finished"))
+    (status.paused_expiry_replica_count > 0).then(|| {
+        format!("may lack keys and expires none in {ranges}, because a restore has not finished")
+    })
 }
 
 fn describe_full_disk(status: &NodeStatus) -> Option<String> {

@@ -55,6 +55,7 @@ const EXTENDED_CHECK: u8 = 1;
 const EXTENDED_GUARD: u8 = 2;
 const EXTENDED_RESTORE_KEY_WITH_LIFETIME: u8 = 3;
 const EXTENDED_RESUME_EXPIRY: u8 = 4;
+const EXTENDED_START_RESTORE: u8 = 5;
 
 const RETURNS_PREVIOUS_FLAG: u8 = 0x10;
 const MIN_FLAG: u8 = 0x10;
@@ -202,6 +203,10 @@ fn encode_restored_record(record: &RestoredRecord, output: &mut Vec<u8>) {
         }
         RestoredRecord::ResumeExpiry(version) => {
             output.write_slice(&[EXTENSION, EXTENDED_RESUME_EXPIRY]);
+            output.write_varint(*version);
+        }
+        RestoredRecord::StartRestore(version) => {
+            output.write_slice(&[EXTENSION, EXTENDED_START_RESTORE]);
             output.write_varint(*version);
         }
         RestoredRecord::ExpiryFloor(floor_s) => {
@@ -409,6 +414,7 @@ pub(crate) enum OperationView<'a> {
     RestoreRequest { id: EncodedId<'a>, record: RequestRecord<'a> },
     RestoreKeyWithLifetime(Box<ReadResult>),
     ResumeExpiry(u64),
+    StartRestore(u64),
     RestoreVersionFloor(u64),
     RestoreExpiryFloor(u32),
     RestoreFingerprints(&'a [IdFingerprint]),
@@ -637,6 +643,7 @@ fn read_operation<'a>(reader: &mut Reader<'a>) -> Option<OperationView<'a>> {
                 return is_valid.then_some(OperationView::RestoreKeyWithLifetime(state));
             }
             EXTENDED_RESUME_EXPIRY => return reader.read_varint().map(OperationView::ResumeExpiry),
+            EXTENDED_START_RESTORE => return reader.read_varint().map(OperationView::StartRestore),
             EXTENDED_GET => Change::Get,
             EXTENDED_CHECK => Change::Check(read_condition(reader)?),
             _ => return None,

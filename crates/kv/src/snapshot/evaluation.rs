@@ -63,6 +63,12 @@ impl JointEvaluator {
         self.get_entry(part).outcome
     }
 
+    /// Returns what `part` would add to [`Store::get_part_checksum`] if it were applied.
+    pub fn compute_checksum_term(&self, part: &QueuedPart) -> u64 {
+        let other_keys = self.get_entry(part).find_encoded_keys().unwrap_or_default();
+        other_keys.compute_checksum_term(self.get_key(part), part.attempt)
+    }
+
     /// Returns the keys of the attempt whose part is in no queue.
     pub fn list_absent_keys(&self, parts: &[QueuedPart]) -> Vec<Bytes> {
         let header = self.get_entry(&parts[0]).find_part_header().expect("a part has a header");

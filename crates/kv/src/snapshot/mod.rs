@@ -17,7 +17,7 @@ use epochkv_types::KeyInterval;
 use serde::{Deserialize, Serialize};
 
 use self::evaluation::{JointEvaluator, QueuedPart};
-pub use self::salvage::SalvagedQueues;
+pub use self::salvage::{ResolvedQueues, SalvagedQueues};
 use crate::{
     Attempt, AttemptOutcome, BackupItem, KeyQueue, MeasuredEnds, Store, TransactionProgress,
 };

@@ -16,11 +16,26 @@ pub struct SalvagedQueues {
     retained: BTreeMap<Attempt, (Bytes, RetainedOutcome)>,
     /// The ends of the durations that the directories have measured.
     pub measured_ends: MeasuredEnds,
+    part_checksum: u64,
+}
+
+/// The result of [`SalvagedQueues::resolve_queues`].
+#[derive(Debug)]
+pub struct ResolvedQueues {
+    /// The records that the entries write.
+    pub effects: QueueEffects,
+    /// The keys that are not incomplete, but share an unsettled transaction with such a key, or whose votes depend on one.
+    /// They may hold a part of a transaction without the rest.
+    pub dependent_keys: BTreeSet<Bytes>,
+    /// Whether a transaction of cluster version 6 is applied on only some of its keys, however long ago it has settled.
+    /// Without incomplete keys, that shows stores from different moments.
+    pub has_partial_transaction: bool,
 }
 
 impl SalvagedQueues {
-    /// Adds what `store` has for `keys`. The intervals of all calls are disjoint.
+    /// Adds what `store` has for `keys`. The stores and the intervals of all calls are disjoint.
     pub fn add_store(&mut self, store: &Store, keys: &KeyInterval) {
+        self.part_checksum = self.part_checksum.wrapping_add(store.get_part_checksum());
         self.queues.extend(store.copy_queues(keys).queues);
         for key in store.list_unsettled_keys().into_iter().filter(|key| keys.contains(key)) {
             let outcomes = store.list_retained_outcomes(&key).into_iter();
@@ -29,10 +44,9 @@ impl SalvagedQueues {
         }
     }
 
-    /// Evaluates all entries. It also returns the keys outside `incomplete_keys` that share an unsettled transaction with
-    /// one inside, or whose votes depend on such a key. These may hold a part of a transaction without the rest.
-    pub fn resolve_queues(self, incomplete_keys: &KeySet) -> (QueueEffects, BTreeSet<Bytes>) {
-        let mut dependent_keys = BTreeSet::new();
+    /// Evaluates all entries. The stores may lack writes to `incomplete_keys`.
+    pub fn resolve_queues(self, incomplete_keys: &KeySet) -> ResolvedQueues {
+        let (mut dependent_keys, mut checksum) = (BTreeSet::new(), self.part_checksum);
         let (mut evaluator, parts) = JointEvaluator::new(self.queues);
         for parts in parts.chunk_by(|first, second| first.attempt == second.attempt) {
             let mut keys = evaluator.list_absent_keys(parts);
@@ -50,6 +64,10 @@ impl SalvagedQueues {
             if is_dependent {
                 dependent_keys.extend(keys);
             }
+            if outcome == Some(AttemptOutcome::Applied) {
+                let terms = parts.iter().map(|part| evaluator.compute_checksum_term(part));
+                checksum = terms.fold(checksum, u64::wrapping_add);
+            }
             evaluator.pass_attempt(parts, outcome.unwrap_or(AttemptOutcome::Void));
         }
         for (key, RetainedOutcome { other_keys: mut keys, .. }) in self.retained.into_values() {
@@ -59,6 +77,10 @@ impl SalvagedQueues {
             }
         }
         dependent_keys.retain(|key| !incomplete_keys.contains(key));
-        (QueueEffects(evaluator.into_effects(), self.measured_ends), dependent_keys)
+        ResolvedQueues {
+            effects: QueueEffects(evaluator.into_effects(), self.measured_ends),
+            dependent_keys,
+            has_partial_transaction: checksum != 0,
+        }
     }
 }

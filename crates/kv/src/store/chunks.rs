@@ -71,6 +71,7 @@ impl Store {
         if Self::is_first_chunk(chunk) {
             // An export omits these at their defaults, to which a pending step without effect returns them.
             (self.requests.retention, self.requests.removal) = Default::default();
+            self.part_checksum = 0;
         }
         let mut entries = Vec::new();
         while let (sections, Some(tag)) = (reader.0, reader.read_byte()) {
@@ -100,6 +101,11 @@ impl Store {
                         reader.read_sized().and_then(|bytes| postcard::from_bytes(bytes).ok());
                     self.restore_progress =
                         progress.ok_or(DecodeError::Malformed("restore progress"))?;
+                }
+                section_tags::PART_CHECKSUM => {
+                    let bytes =
+                        reader.read_array().ok_or(DecodeError::Malformed("part checksum"))?;
+                    self.part_checksum = u64::from_le_bytes(bytes);
                 }
                 section_tags::WATCH_CLOCK => {
                     let clock =
@@ -147,6 +153,10 @@ impl Store {
         if let Some(steps) = self.watch_clock.encode_steps() {
             chunk.push(section_tags::WATCH_CLOCK);
             chunk.write_sized(&steps);
+        }
+        if self.part_checksum != 0 {
+            chunk.push(section_tags::PART_CHECKSUM);
+            chunk.write_slice(&self.part_checksum.to_le_bytes());
         }
     }
 

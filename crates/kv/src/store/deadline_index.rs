@@ -23,11 +23,11 @@ pub struct ExpiringKey {
     pub key: Bytes,
 }
 
-/// Whether a restore that has written deadlines to a range is unfinished. Its units would return to legs that are still
+/// Whether a restore of a range is unfinished. The units of an expiring hold would return to legs that are still
 /// absent. Both fields are maxima that no command reads, so the order across keys does not matter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RestoreProgress {
-    /// The highest version of a restored key with a deadline.
+    /// The highest version of a restored key with a deadline, or of a [`StartRestore`](crate::RestoredRecord::StartRestore).
     pub restored_version: u64,
     /// The highest argument of [`ResumeExpiry`](crate::RestoredRecord::ResumeExpiry).
     pub resumed_version: u64,
@@ -100,7 +100,7 @@ impl Store {
         Some(self.iter_expiring_keys(&ExpiringKey::default()).next()?.deadline_ms)
     }
 
-    /// Returns whether a restore has written a deadline, and has not finished.
+    /// Returns whether a restore has started, and has not finished. Below cluster version 6 it starts with its first deadline.
     pub fn is_expiry_paused(&self) -> bool {
         self.restore_progress.restored_version > self.restore_progress.resumed_version
     }

@@ -105,6 +105,11 @@ impl Store {
                 let record = KeyRecord { stamp_s: horizon_s, ..(&**state).into() };
                 self.restore_key(position, command.key, record, sink)
             }
+            &OperationView::StartRestore(version) => {
+                let restored = &mut self.restore_progress.restored_version;
+                *restored = version.max(*restored);
+                describe_state(WriteStatus::Applied, self.keys.get_state(position))
+            }
             &OperationView::ResumeExpiry(version) => {
                 let resumed = &mut self.restore_progress.resumed_version;
                 *resumed = version.max(*resumed);

@@ -94,6 +94,7 @@ pub struct Store {
     retained: EntryTable<StoredOutcome>,
     read_timestamps: ReadTimestampTable,
     progress: TransactionProgress,
+    part_checksum: u64,
     restore_progress: RestoreProgress,
     watch_clock: WatchClock,
     /// `None` unless the store comes from a damaged snapshot.
@@ -229,6 +230,7 @@ impl Store {
         let mut queues = self.queues.split_at_keys(split_keys);
         let mut retained = self.retained.split_at_keys(split_keys);
         let mut read_timestamps = self.read_timestamps.split_at_keys(split_keys);
+        let mut part_checksum = self.part_checksum;
         let take_part = || {
             Some(Store {
                 keys: keys.next()?,
@@ -238,6 +240,7 @@ impl Store {
                 retained: retained.next()?,
                 read_timestamps: read_timestamps.next()?,
                 progress: self.progress,
+                part_checksum: std::mem::take(&mut part_checksum),
                 restore_progress: self.restore_progress,
                 watch_clock: self.watch_clock.clone(),
                 lost_records: self.lost_records.clone(),
@@ -286,6 +289,15 @@ impl Store {
         hasher.update(&self.encode_transaction_fields().unwrap_or_default());
         hasher.update(&self.encode_restore_progress().unwrap_or_default());
         hasher.update(&self.watch_clock.encode_steps().unwrap_or_default());
+        if self.part_checksum != 0 {
+            hasher.update(&self.part_checksum.to_le_bytes());
+        }
         hasher.digest128()
+    }
+
+    /// Returns the sum of one term for each applied part that has drained. The first store of a split inherits it. The sum
+    /// of all ranges is 0 if each of those transactions has drained on all its keys.
+    pub fn get_part_checksum(&self) -> u64 {
+        self.part_checksum
     }
 }

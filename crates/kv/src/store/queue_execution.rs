@@ -296,7 +296,11 @@ impl StoreDrain<'_> {
         outcome: AttemptOutcome,
         other_keys: EncodedKeys,
     ) {
-        let Store { progress, retained, .. } = self.store;
+        let Store { progress, retained, part_checksum, .. } = self.store;
+        if outcome == AttemptOutcome::Applied {
+            *part_checksum = part_checksum
+                .wrapping_add(other_keys.compute_checksum_term(self.key, number.attempt));
+        }
         progress.drained_timestamp = progress.drained_timestamp.max(Some(number.attempt));
         progress.drained_count += 1;
         if outcome != AttemptOutcome::Void && self.forgotten.binary_search(&number.attempt).is_err()

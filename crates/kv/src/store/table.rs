@@ -82,4 +82,6 @@ pub(super) mod section_tags {
     pub const READ_TIMESTAMPS: u8 = 10;
     /// It follows the fields.
     pub const WATCH_CLOCK: u8 = 12;
+    /// Since cluster version 6. It follows the fields.
+    pub const PART_CHECKSUM: u8 = 13;
 }

@@ -162,16 +162,22 @@ impl Transaction {
 
     /// Returns the parts of one `attempt` of a valid transaction, in key order. On one key, it needs no attempt.
     pub fn create_parts(&self, attempt: Attempt) -> Vec<Part> {
-        self.divide_operations((!self.has_one_key()).then_some(attempt))
+        self.divide_operations((!self.has_one_key()).then_some(attempt), false)
+    }
+
+    /// Like [`Self::create_parts`], with parts that count in [`crate::Store::get_part_checksum`]. Since cluster version 6.
+    pub fn create_parts_with_checksum(&self, attempt: Attempt) -> Vec<Part> {
+        self.divide_operations((!self.has_one_key()).then_some(attempt), true)
     }
 
     /// Returns the part of a valid transaction that [has one key](Self::has_one_key).
     pub fn create_only_part(&self) -> Part {
-        let [part] = self.divide_operations(None).try_into().expect("the transaction has one key");
+        let [part] =
+            self.divide_operations(None, false).try_into().expect("the transaction has one key");
         part
     }
 
-    fn divide_operations(&self, attempt: Option<Attempt>) -> Vec<Part> {
+    fn divide_operations(&self, attempt: Option<Attempt>, has_checksum: bool) -> Vec<Part> {
         let keys = self.list_keys();
         let (request_id, named_keys, fingerprint) = match self.is_read_only() {
             true => (Bytes::new(), &[][..], 0),
@@ -181,7 +187,10 @@ impl Transaction {
             key: key.clone(),
             request_id: request_id.clone(),
             attempt,
-            other_keys: named_keys.iter().copied().filter(|&other| other != key).collect(),
+            other_keys: KeyList::from_keys(
+                named_keys.iter().copied().filter(|&other| other != key),
+                has_checksum,
+            ),
             fingerprint,
             returns_values: false,
             operations: Vec::new(),

@@ -21,7 +21,7 @@ fn admit_parts(store: &mut Store, stamp: u64, keys: &str, admitted_keys: &str) {
     let (request_id, operations) =
         (stamp.to_string().into(), keys.bytes().map(create_operation).collect());
     let transaction = Transaction { request_id, operations, returns_values: false };
-    for part in transaction.create_parts(create_attempt(stamp, 0)) {
+    for part in transaction.create_parts_with_checksum(create_attempt(stamp, 0)) {
         if admitted_keys.as_bytes().contains(&part.key[0]) {
             apply_item(store, &part.key.clone(), LogItem::Part(part));
         }
@@ -46,7 +46,8 @@ fn add_plainly(store: &mut Store, key: &'static str) {
 fn salvage_store(mut store: Store, keys: &str) -> (Vec<i64>, Vec<Bytes>) {
     let (mut queues, all_keys) = (SalvagedQueues::default(), KeyInterval::default());
     queues.add_store(&store, &all_keys);
-    let (effects, dependent_keys) = queues.resolve_queues(&(&KeyInterval::from_key(b"x")).into());
+    let ResolvedQueues { effects, dependent_keys, .. } =
+        queues.resolve_queues(&(&KeyInterval::from_key(b"x")).into());
     store.apply_queue_effects(&effects, &all_keys);
     let get_counter =
         |key| store.get(&[key]).value.map_or(0, |value| parse_counter(&value).unwrap());
@@ -75,6 +76,49 @@ fn salvage_reports_the_keys_that_depend_on_an_incomplete_range() {
     admit_parts(&mut store, 5, "dx", "d");
     settle_part(&mut store, "d", 5, AttemptOutcome::Void, false);
     assert_eq!(salvage_store(store, "").1, ["a", "b", "c"]);
+}
+
+/// Each key has its own store. One that has settled has also forgotten the outcome, so only its checksum shows the attempt.
+#[test]
+fn salvage_finds_each_partial_transaction_of_stores_from_different_moments() {
+    let create_states = |key: &str| {
+        let mut queued = Store::new(0);
+        admit_parts(&mut queued, 1, "abc", key);
+        let (mut settled, attempt) = (queued.clone(), create_attempt(1, 0));
+        let (outcomes, forgotten) = (vec![(attempt, AttemptOutcome::Applied)], vec![attempt]);
+        let mut logged = queued.clone();
+        apply_item(
+            &mut logged,
+            key.as_bytes(),
+            LogItem::Settle(Settle { outcomes: outcomes.clone(), ..Default::default() }),
+        );
+        apply_item(
+            &mut settled,
+            key.as_bytes(),
+            LogItem::Settle(Settle { outcomes, forgotten, drains: true, fence: None }),
+        );
+        [Store::new(0), logged, settled]
+    };
+    let states = ["a", "b", "c"].map(|key| (key, create_states(key)));
+    for indexes in (0..27).map(|number| [number % 3, number / 3 % 3, number / 9]) {
+        let mut queues = SalvagedQueues::default();
+        for ((key, stores), index) in states.iter().zip(indexes) {
+            let mut copy = Store::new(0);
+            stores[index]
+                .clone()
+                .into_chunks(None)
+                .for_each(|chunk| copy.load_chunk(&chunk).unwrap());
+            let parts = copy.split_at_keys(&["0".into()]);
+            queues.add_store(&parts[0], &KeyInterval::from_key(b"-"));
+            queues.add_store(&parts[1], &KeyInterval::from_key(key.as_bytes()));
+        }
+        let is_partial = indexes.contains(&0) && indexes != [0; 3];
+        assert_eq!(
+            queues.resolve_queues(&Default::default()).has_partial_transaction,
+            is_partial,
+            "{indexes:?}"
+        );
+    }
 }
 
 #[test]

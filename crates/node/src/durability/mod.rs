@@ -32,8 +32,8 @@ pub use recovery::OpenError;
 pub(crate) use recovery::recover_node;
 pub(crate) use replay::RecoveredNode;
 pub use salvage::{
-    DirectorySurvey, SalvageDescription, SalvagePlan, SalvageStep, SalvagedRange, run_salvage,
-    salvage_directories,
+    DirectorySurvey, HistoryConflict, SalvageDescription, SalvagePlan, SalvageStep, SalvagedRange,
+    find_history_conflict, run_salvage, salvage_directories,
 };
 pub(crate) use set_aside::SetAsideFiles;
 pub(crate) use trust::TrustAssessor;

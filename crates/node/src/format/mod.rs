@@ -11,6 +11,7 @@ mod record;
 #[cfg(test)]
 mod recorded_formats;
 mod relay;
+mod restarts;
 mod snapshot;
 mod transaction;
 mod transition;
@@ -24,6 +25,7 @@ pub(crate) use self::frame::*;
 pub(crate) use self::measurement::{MeasurementEnd, MeasurementId, MeasurementRecord};
 pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};
 pub(crate) use self::relay::{Envelope, RelayPath, RelayedMessage};
+pub(crate) use self::restarts::{Restart, RestartHistory};
 pub(crate) use self::snapshot::*;
 pub(crate) use self::transaction::*;
 pub(crate) use self::transition::Transition;

@@ -72,6 +72,8 @@ pub(crate) struct MetadataExtension {
     pub history_gap: Option<crate::clock::stamp_history::HistoryGap>,
     /// Since cluster version 5: the boot may have given grants for local reads, which the next one honours whatever its settings.
     pub grants_local_reads: bool,
+    /// Since cluster version 6: the `cluster_name` of the latest boot, by which a salvage recognizes a copy of the cluster.
+    pub cluster_name: Option<String>,
 }
 
 /// What the latest starts have found at the end of the log.

@@ -7,6 +7,8 @@ use epochkv_consensus::{BootId, DiskTrust, EpochNumber, Frontier, LogHeader, Nod
 use epochkv_control::{EpochRecord, Extension};
 use serde::{Deserialize, Serialize};
 
+use super::restarts::RestartHistory;
+
 /// The parts are computed on demand, from a copy-on-write clone.
 pub(crate) type SnapshotParts = Box<dyn Iterator<Item = SnapshotPart> + Send>;
 
@@ -45,4 +47,6 @@ pub(crate) enum SnapshotPart {
     HeaderExtension(Extension<ReplicaHeaderExtension>),
     /// The receiver of a delta logs it after the header, so that a replay applies the delta to no other state.
     DeltaBase(DeltaBase),
+    /// Since cluster version 6. It follows the header, also that of a delta.
+    Restarts(RestartHistory),
 }

@@ -19,6 +19,7 @@ use super::frame::{FrameKind, PeerMessage, StreamItem};
 use super::record::LogRecord;
 use super::relay::RelayedMessage;
 use super::snapshot::SnapshotPart;
+use super::watch::{FeedItem, WatchContent};
 use crate::{Refusal, Request, Response};
 
 const V1: ClusterVersion = ClusterVersion::V1;
@@ -93,13 +94,27 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::ForwardWithFirstUse { request, .. } => {
                 request.get_min_version().max(ClusterVersion::V4)
             }
+            // Its messages are encoded. Their parts have the flag of the part checksum only from version 6 on.
             Self::Transactions(_) => ClusterVersion::V5,
             Self::MoveCheck(..) | Self::Durations(_) => ClusterVersion::V5,
             Self::LogBacklog(_) => ClusterVersion::V5,
-            Self::Watch(_) => ClusterVersion::V5,
+            Self::Watch(message) => message.content.get_min_version(),
             Self::RejectFirstUse { .. } | Self::LostNodes(_) | Self::ExemptRecords => {
                 ClusterVersion::V4
             }
+        }
+    }
+}
+
+impl VersionedContent for WatchContent {
+    fn get_min_version(&self) -> ClusterVersion {
+        let is_restarts = |(_, item): &(_, FeedItem)| matches!(item, FeedItem::Restarts(_));
+        match self {
+            Self::Items { items, .. } if items.iter().any(is_restarts) => ClusterVersion::V6,
+            Self::Items { .. }
+            | Self::Commands { .. }
+            | Self::Reset(_)
+            | Self::RequestHorizons(_) => ClusterVersion::V5,
         }
     }
 }
@@ -136,6 +151,7 @@ impl VersionedContent for SnapshotPart {
         match self {
             Self::Header(header) => header.log.epoch.get_min_version(),
             Self::Entries(_) | Self::State(_) => V1,
+            Self::Restarts(_) => ClusterVersion::V6,
             Self::HeaderExtension(_) => V2,
             Self::DeltaBase(_) => ClusterVersion::V3,
         }
@@ -328,6 +344,7 @@ impl VersionedContent for Operation {
                 RestoredRecord::KeyWithLifetime(_) | RestoredRecord::ResumeExpiry(_) => {
                     ClusterVersion::V5
                 }
+                RestoredRecord::StartRestore(_) => ClusterVersion::V6,
                 RestoredRecord::ExpiryFloor(_) => V2,
                 RestoredRecord::Fingerprints(_) => ClusterVersion::V4,
             },

@@ -8,6 +8,7 @@ use epochkv_kv::KeyChange;
 use serde::{Deserialize, Serialize};
 
 use super::relay::RelayPath;
+use super::restarts::RestartHistory;
 
 /// The value size that encodes a deletion.
 const DELETION_SIZE: u32 = u32::MAX;
@@ -65,6 +66,8 @@ pub(crate) enum FeedItem {
     Unreached(RangeId),
     /// The earlier items have every state that `keys` had at the subscription, or a later one.
     CaughtUp { keys: KeyInterval },
+    /// Since cluster version 6: the restarts of the range with the target's first key. It precedes that key's `Started`.
+    Restarts(Option<RestartHistory>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,6 +107,7 @@ impl FeedItem {
             | Self::Progress { keys, .. }
             | Self::Ended { keys, .. }
             | Self::CaughtUp { keys } => keys.start.len() + keys.end.as_ref().map_or(0, Bytes::len),
+            Self::Restarts(history) => history.as_ref().map_or(0, RestartHistory::get_size),
             Self::Purged(_) | Self::Unreached(_) => 0,
         };
         size_of::<(FeedId, Self)>() + content_size

@@ -116,6 +116,7 @@ impl Node {
             unrecorded: Vec::new(),
             is_copy: false,
             named_boots: Default::default(),
+            restarts: None,
         };
         let mut range =
             Range::new(log, durable, trust, VolatileState::new(context.get_time_us()), context);

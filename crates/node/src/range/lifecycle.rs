@@ -65,7 +65,13 @@ impl RangeTable {
         let Range { replica, data, .. } = self.take(id).expect("the range to close exists");
         let log = replica.into_log();
         assert_succession(log.get_epoch(), &closing.successors);
-        let DurableState { state, unrecorded, named_boots, .. } = data.durable;
+        let DurableState { state, unrecorded, named_boots, mut restarts, .. } = data.durable;
+        if context.get_cluster_version() >= crate::ClusterVersion::V6 {
+            restarts.get_or_insert_with(|| crate::format::RestartHistory::new(data.epoch_number));
+        }
+        if let Some(restarts) = &mut restarts {
+            restarts.record_switch(log.get_epoch(), &closing.successors[0]);
+        }
         let mut state = state.into_inner();
         state.remove_expired_requests(state.horizon_s);
         let summary = closing.summarize(log.get_epoch());
@@ -103,6 +109,7 @@ impl RangeTable {
                     unrecorded,
                     is_copy: false,
                     named_boots: named_boots.clone(),
+                    restarts: restarts.clone(),
                 },
                 trust,
                 volatile,

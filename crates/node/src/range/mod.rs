@@ -80,6 +80,8 @@ pub(crate) struct DurableState {
     pub is_copy: bool,
     /// For each member, the boot that the latest epoch with one named. It outlasts the epochs that leave it unnamed.
     pub named_boots: BTreeMap<NodeId, BootId>,
+    /// `None` until the first switch at cluster version 6. A snapshot can omit an empty list.
+    pub restarts: Option<crate::format::RestartHistory>,
 }
 
 /// The volatile state that outlives an epoch.

@@ -6,7 +6,7 @@ use epochkv_kv::Store;
 
 use super::{DurableState, Range};
 use crate::format::{
-    DeltaBase, ReplicaHeader, ReplicaHeaderExtension, SnapshotPart, SnapshotParts,
+    DeltaBase, ReplicaHeader, ReplicaHeaderExtension, RestartHistory, SnapshotPart, SnapshotParts,
 };
 use crate::state_machine::{Contents, StateMachine};
 
@@ -68,8 +68,15 @@ impl Range {
             }
         };
         let extension = Some(header.extension.clone()).filter(|extension| !extension.is_empty());
+        // An epoch that names this boot is in every history that continues the snapshot, so an empty list can start there.
+        let is_named = self.get_role().find_named_index().is_some();
+        let restarts = durable
+            .restarts
+            .clone()
+            .filter(|restarts| !is_named || restarts.find_latest_restart().is_some());
         let parts = std::iter::once(SnapshotPart::Header(Box::new(header)))
             .chain(extension.map(SnapshotPart::HeaderExtension))
+            .chain(restarts.map(SnapshotPart::Restarts))
             .chain(group_entries(records));
         Box::new(parts.chain(state.map(|chunk| SnapshotPart::State(chunk.into()))))
     }
@@ -97,6 +104,7 @@ pub(crate) struct SnapshotBuilder {
     pub log: EpochLog,
     /// `None` for a full image.
     pub base: Option<DeltaBase>,
+    restarts: Option<RestartHistory>,
     store: Store,
     configuration: Option<Box<ConfigDecoder>>,
 }
@@ -118,6 +126,7 @@ impl SnapshotBuilder {
                 executed: range.replica.get_log().get_executed(),
             }),
             header,
+            restarts: None,
             store,
             configuration: None,
         })
@@ -131,6 +140,7 @@ impl SnapshotBuilder {
                 return Err(SnapshotError::WrongBase { expected, actual: self.base });
             }
             SnapshotPart::DeltaBase(_) => {}
+            SnapshotPart::Restarts(restarts) => self.restarts = Some(restarts),
             SnapshotPart::Entries(records) => {
                 for record in records {
                     self.log.apply(record);
@@ -163,6 +173,7 @@ impl SnapshotBuilder {
                 unrecorded: self.header.unrecorded,
                 is_copy: self.header.is_copy,
                 named_boots: self.header.named_boots,
+                restarts: self.restarts,
             },
         ))
     }

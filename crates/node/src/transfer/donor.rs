@@ -9,7 +9,7 @@ use super::transfer_rate::TransferRate;
 use crate::Channel;
 use crate::background_budget::scale_by_delay;
 use crate::context::NodeContext;
-use crate::format::{HeldState, LogBacklog, PeerMessage, SnapshotParts, StreamItem};
+use crate::format::{HeldState, LogBacklog, PeerMessage, SnapshotPart, SnapshotParts, StreamItem};
 use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
 use crate::range::durations::MeasurementExport;
 use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item};
@@ -266,9 +266,15 @@ impl QueuedSnapshot {
         }
         self.measurements = None;
         if let Some(part) = parts.next() {
+            // The restarts only continue the header.
+            let min_cost_bytes = if matches!(part, SnapshotPart::Restarts(_)) {
+                0
+            } else {
+                self.min_part_cost_bytes
+            };
             let part_bytes = send_item(node, id, stream_id, StreamItem::Snapshot(part), context);
             stream.snapshot_bytes += part_bytes;
-            return Some((part_bytes as i64).max(self.min_part_cost_bytes));
+            return Some((part_bytes as i64).max(min_cost_bytes));
         }
         send_item(node, id, stream_id, StreamItem::SnapshotEnd, context);
         for message in stream.backlog.take().into_iter().flatten() {

@@ -79,7 +79,7 @@ impl Watches {
         self.source.forward_changes(parts.ranges, parts.context);
         self.handle_messages(parts);
         for response in parts.requests.take_watch_responses() {
-            self.source.handle_read(response, parts.ranges);
+            self.source.handle_read(response, parts.ranges, parts.context);
         }
         self.source.start_reads(parts);
         self.source.advance_scans(parts.ranges, parts.context);

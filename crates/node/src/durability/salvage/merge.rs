@@ -67,6 +67,9 @@ impl SurveyedEpochs {
                 has_single_lane || logs.iter().all(|log| closing.contains_commits(log))
             }),
         };
+        range.history.is_tentative = !has_single_lane
+            && evidence.closing.is_none()
+            && closing.as_ref().is_some_and(|closing| closing.end != log.get_executed());
         range.execute_closing(log, closing.as_ref());
     }
 }
@@ -85,7 +88,10 @@ impl SalvagedRange {
         let may_lack_records = (own_progress.3 == 0 && self.store.has_later_key(&other.store))
             || (other_progress.3 == 0 && other.store.has_later_key(&self.store));
         let states = ranges.map(|range| (&range.store, range.description.horizon_s));
-        self.store = Store::merge_states(states, &self.description.intervals[0]);
+        let are_tentative = ranges.map(|range| range.history.is_tentative);
+        self.store =
+            Store::merge_tentative_states(states, are_tentative, &self.description.intervals[0]);
+        self.history.is_tentative = are_tentative.contains(&true);
         let own = &mut self.description;
         (_, own.epoch_number, own.command_count, own.horizon_s) = own_progress.max(other_progress);
         if may_lack_records {

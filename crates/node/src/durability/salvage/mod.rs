@@ -14,6 +14,7 @@
 mod closing;
 mod directory_view;
 mod earlier_states;
+mod histories;
 mod logged_commits;
 mod merge;
 mod passes;
@@ -23,6 +24,7 @@ mod survey;
 
 use epochkv_storage::FileSystem;
 
+pub use self::histories::{HistoryConflict, find_history_conflict};
 pub(super) use self::logged_commits::LoggedCommits;
 pub use self::passes::{SalvageStep, run_salvage};
 pub use self::plan::SalvagePlan;

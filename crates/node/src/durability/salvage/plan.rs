@@ -8,6 +8,7 @@ use epochkv_consensus::{Epoch, EpochNumber, KeyInterval, RangeId};
 
 use super::closing::{ClosedEpoch, close_epoch, count_instances};
 use super::merge::SurveyedEpochs;
+use super::remnant::History;
 use super::survey::DirectoryContent;
 use super::{DirectorySurvey, SalvageDescription, SalvagedRange};
 
@@ -305,10 +306,9 @@ impl SalvagePlan {
                     intervals: vec![keys.clone()],
                     ..range.description.clone()
                 };
-                parts.push((
-                    index,
-                    SalvagedRange { description, store, history: Default::default() },
-                ));
+                let history =
+                    History { is_tentative: range.history.is_tentative, ..History::default() };
+                parts.push((index, SalvagedRange { description, store, history }));
             }
         }
         parts

@@ -99,6 +99,9 @@ pub(super) struct History {
     /// Whether an earlier release has replayed commands without their request records. The store may then have states
     /// that its keys never had.
     pub may_repeat_writes: bool,
+    /// Whether the salvage has chosen the order of some commands of the store. A damaged snapshot may have executed them in
+    /// another one, which no log shows.
+    pub is_tentative: bool,
 }
 
 /// Returns the first and the last key that has a record in `store`.

@@ -10,6 +10,7 @@ use epochkv_kv::MeasuredEnds;
 use epochkv_storage::{FileSystem, Snapshots, StorageError};
 
 use super::directory_view::{DirectoryView, ReadDigest, ViewEntry};
+use super::histories::ReplicaOrigin;
 use super::{LoggedCommits, SalvagedRange};
 use crate::durability::OpenError;
 use crate::durability::log_summary::LogSummary;
@@ -177,8 +178,10 @@ pub struct DirectorySurvey {
     /// Their stores are empty.
     pub(super) remnants: Vec<SalvagedRange>,
     pub(super) commits: LoggedCommits,
+    /// Those of the usable replicas, with that of the configuration log.
+    pub(super) origins: Vec<ReplicaOrigin>,
     /// `None` for a directory that is left out.
-    metadata: Option<Metadata>,
+    pub(super) metadata: Option<Metadata>,
     cluster_id: Option<u64>,
     /// Whether the log may end as it does because of a power loss, or because of damage.
     has_uncertain_end: bool,
@@ -251,6 +254,7 @@ impl DirectorySurvey {
                 .map(|remnant| SalvagedRange { store: Default::default(), ..remnant })
                 .collect(),
             commits,
+            origins: node.ranges.iter().filter_map(ReplicaOrigin::from_replica).collect(),
             metadata: Some(node.context.get_metadata().clone()),
             cluster_id,
             has_uncertain_end,
@@ -266,6 +270,24 @@ impl DirectorySurvey {
     /// Returns the cluster, unless no file has it.
     pub fn find_cluster_id(&self) -> Option<u64> {
         self.cluster_id
+    }
+
+    /// Returns the `cluster_name` with which the node has last run, unless that was below cluster version 6.
+    pub fn find_cluster_name(&self) -> Option<&str> {
+        self.metadata
+            .as_ref()
+            .filter(|metadata| metadata.cluster_id.is_some())?
+            .extension
+            .cluster_name
+            .as_deref()
+    }
+
+    /// Returns the cluster version of a directory with a usable replica.
+    pub fn find_cluster_version(&self) -> Option<ClusterVersion> {
+        self.metadata
+            .as_ref()
+            .filter(|_| !self.origins.is_empty())
+            .map(|metadata| metadata.format_version)
     }
 
     /// Returns the highest epoch number that the directory shows for a key of `intervals`.

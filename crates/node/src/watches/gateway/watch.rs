@@ -11,7 +11,10 @@ use epochkv_consensus::{KeyInterval, NodeId};
 use super::routing::{Outage, get_grant_bytes, select_source};
 use super::sessions::{GatewaySessions, SourceId};
 use crate::context::NodeContext;
-use crate::format::{FeedCommand, FeedId, FeedItem, WatchPosition, WatchTarget, decode_change};
+use crate::format::{
+    FeedCommand, FeedId, FeedItem, Restart, RestartHistory, WatchPosition, WatchTarget,
+    decode_change,
+};
 use crate::watches::api::{WATCH_HEARTBEAT_INTERVAL, WatchError, WatchRequest, WatchUpdate};
 use crate::watches::cursor::{Cursor, CursorScope};
 use crate::watches::segments::{SegmentMap, find_remainder, intersect_intervals};
@@ -66,6 +69,12 @@ pub(super) struct Watch {
     scope: CursorScope,
     segments: SegmentMap<Segment>,
     key_version: u64,
+    /// See [`Cursor::restart`].
+    restart: Option<Restart>,
+    /// Set until a source has shown that `restart` is of this history. Meanwhile the cursor stays as the client sent it.
+    awaits_restarts: bool,
+    /// Whether scans get grants. They do once the cursor names this history, so each change follows such a cursor.
+    has_grants: bool,
     sources: BTreeSet<SourceId>,
     /// `None` is the end of the source's session.
     queue: VecDeque<(SourceId, Option<FeedItem>)>,
@@ -73,7 +82,7 @@ pub(super) struct Watch {
     /// Set while a segment has no source.
     next_attempt_us: Option<u64>,
     attempted_at_us: u64,
-    /// `None` until each key has a position. No scan gets a grant before that, so each change follows a cursor.
+    /// `None` until each key has a position.
     cursor: Option<PublishedCursor>,
     /// Set while the positions are later than `cursor`.
     has_new_positions: bool,
@@ -104,7 +113,7 @@ impl Watch {
         }
         let (scope, now_us) = (CursorScope::new(cluster_id, &request), context.get_time_us());
         let mut segments = SegmentMap::new(request.target.to_interval(), Segment::default());
-        let (mut key_version, mut cursor) = (0, None);
+        let (mut key_version, mut restart, mut cursor) = (0, None, None);
         if let Some(bytes) = request.cursor {
             let mut decoded = Cursor::decode(&bytes, scope)?;
             decoded.merge_excess_runs(prefix, |key| {
@@ -117,12 +126,17 @@ impl Watch {
                 let keys = KeyInterval { start: [&prefix[..], suffix].concat().into(), end: None };
                 segments.update_keys(&keys, |segment| segment.position = Some(*position));
             }
-            key_version = decoded.key_version;
+            (key_version, restart) = (decoded.key_version, decoded.restart);
             cursor = Some(PublishedCursor {
                 bytes: decoded.encode(),
                 is_small: decoded.is_small(),
                 created_at_us: now_us,
             });
+        }
+        let awaits_restarts = version >= ClusterVersion::V6;
+        if restart.is_some() && !awaits_restarts {
+            // This node has yet to adopt the cluster version of the one that gave the cursor.
+            return Err(Refusal::Unavailable.into());
         }
         Ok(Self {
             feed: FeedId { watch_id, generation: 0 },
@@ -132,6 +146,9 @@ impl Watch {
             scope,
             segments,
             key_version,
+            restart,
+            awaits_restarts,
+            has_grants: cursor.is_some() && !awaits_restarts,
             sources: BTreeSet::new(),
             queue: VecDeque::new(),
             queue_bytes: 0,
@@ -173,7 +190,9 @@ impl Watch {
         if !self.queue.is_empty() {
             return 0;
         }
-        let awaits_cursor = self.has_new_positions && self.next_cursor_us < self.active_until_us;
+        let awaits_cursor = self.has_new_positions
+            && !self.awaits_restarts
+            && self.next_cursor_us < self.active_until_us;
         let deadlines =
             self.next_attempt_us.into_iter().chain(awaits_cursor.then_some(self.next_cursor_us));
         deadlines.fold(self.next_heartbeat_us, u64::min)
@@ -204,15 +223,17 @@ impl Watch {
             self.active_until_us = now_us + ACTIVE_DURATION_US;
         }
         let is_due = has_new_stage || now_us >= self.next_heartbeat_us || !chunks.is_empty();
-        let is_first = self.cursor.is_none();
+        let is_first = !self.has_grants;
         let has_new_cursor = self.has_new_positions
+            && !self.awaits_restarts
             && (is_due || is_first || self.next_cursor_us < self.active_until_us)
             && (has_new_stage
                 || is_first
                 || now_us >= self.next_cursor_us
                 || self.segments.get_segment_count() == 1)
             && self.publish_cursor(now_us);
-        if is_first && has_new_cursor {
+        if is_first && !self.awaits_restarts && self.cursor.is_some() {
+            self.has_grants = true;
             for &source in &self.sources {
                 sessions.push_command(
                     source,
@@ -286,6 +307,7 @@ impl Watch {
                 self.segments.update_keys(&keys, |segment| segment.remove_source(now_us));
                 self.schedule_attempt(now_us);
             }
+            FeedItem::Restarts(history) => self.adopt_restarts(history.as_ref())?,
             FeedItem::Purged(range) => {
                 return Err(WatchError::CursorExpired(format!(
                     "the cursor is too old: range {range} has removed the history of later deletions"
@@ -298,6 +320,22 @@ impl Watch {
             }
         }
         Ok(None)
+    }
+
+    /// Checks the client's cursor against the first `history`, and puts the latest restart into the next cursors. A node
+    /// does not outlive its history, so one check suffices.
+    fn adopt_restarts(&mut self, history: Option<&RestartHistory>) -> Result<(), WatchError> {
+        let is_missing = history
+            .zip(self.restart)
+            .is_some_and(|(history, restart)| history.lacks_restart(restart));
+        if std::mem::take(&mut self.awaits_restarts) && is_missing {
+            return Err(WatchError::CursorExpired(
+                "the cursor is not of the cluster's recent history, so the cluster may have returned to an earlier state".into(),
+            ));
+        }
+        self.restart = self.restart.max(history.and_then(RestartHistory::find_latest_restart));
+        self.has_new_positions = true;
+        Ok(())
     }
 
     /// Returns false if `changes` only repeat the last change of a watch on one key.
@@ -364,7 +402,7 @@ impl Watch {
         context: &NodeContext,
     ) {
         let source = sessions.join_session(node, self.feed.watch_id, context);
-        if self.sources.insert(source) && self.cursor.is_some() {
+        if self.sources.insert(source) && self.has_grants {
             sessions.push_command(source, self.feed, FeedCommand::Grant(get_grant_bytes(context)));
         }
         self.segments.update_keys(&keys, |segment| segment.source = Some(source));
@@ -383,11 +421,14 @@ impl Watch {
             .iter_starts()
             .map(|(start, segment)| Some((start.slice(prefix_size..), segment.position?)));
         let Some(runs) = runs.collect::<Option<Vec<_>>>() else { return false };
-        let cursor = Cursor::new(self.scope, self.key_version, &runs);
+        let mut cursor = Cursor::new(self.scope, self.key_version, &runs);
+        cursor.restart = self.restart;
         let (bytes, is_small) = (cursor.encode(), cursor.is_small());
-        if self.cursor.as_ref().is_some_and(|old| {
-            old.is_small && !is_small && now_us < old.created_at_us + MAX_SMALL_CURSOR_AGE_US
-        }) {
+        if self.has_grants
+            && self.cursor.as_ref().is_some_and(|old| {
+                old.is_small && !is_small && now_us < old.created_at_us + MAX_SMALL_CURSOR_AGE_US
+            })
+        {
             return false;
         }
         let published = PublishedCursor { bytes: bytes.clone(), is_small, created_at_us: now_us };

@@ -401,6 +401,7 @@ impl Source {
         &mut self,
         InternalResponse { token, response, .. }: InternalResponse,
         ranges: &mut RangeTable,
+        context: &NodeContext,
     ) {
         let range = self.reads.remove(&token).expect("each read has one response");
         let Some(watched) = self.ranges.get_mut(&range) else { return };
@@ -421,7 +422,7 @@ impl Source {
                 Response::Copy(_) => {
                     self.awaited_ends
                         .insert(id, queue_ends.select_keys(&self.subscriptions[id].keys));
-                    self.start_scan(id, position, ranges);
+                    self.start_scan(id, position, ranges, context);
                 }
                 _ => self.end_subscription(id, ranges),
             }

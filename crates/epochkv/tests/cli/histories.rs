@@ -1,0 +1,187 @@
+//! Backups and salvages refuse an unfinished restore, and states of two histories or of two moments.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::Once;
+
+use epochkv_bulk_data::{ProgressReporter, create_backup, restore_backup};
+use epochkv_consensus::NodeId;
+use serde_json::json;
+
+use super::backup_chains::read_export;
+use super::import_export::{start_copy, start_original};
+use super::import_rollback::{roll_back_after, start_node};
+use super::runner::{Runner, run_command};
+use crate::common::wait_until;
+use crate::open_backup;
+
+/// Calls a function at the first report of an activity.
+struct ActivityHook<F>(&'static str, Once, F);
+
+impl<F: Fn() + Sync> ProgressReporter for ActivityHook<F> {
+    fn report_progress(&self, activity: &'static str, _: u64, _: u64) {
+        if activity == self.0 {
+            self.1.call_once(&self.2);
+        }
+    }
+
+    fn report_notice(&self, _: &str) {}
+}
+
+fn get_data_directory(runner: &Runner, node: u32) -> PathBuf {
+    runner.cluster.get_layout().get_data_directory(NodeId(node))
+}
+
+/// Copies the data directory of `node`, which writes nothing meanwhile, to `name`.
+fn copy_data_directory(runner: &Runner, node: u32, name: &str) {
+    let paths = [get_data_directory(runner, node), runner.get_path(name)];
+    _ = fs::remove_dir_all(&paths[1]);
+    run_command(Command::new("cp").arg("-rT").args(paths), 0);
+}
+
+/// Like [`copy_data_directory`], for a running node.
+fn take_disk_snapshot(runner: &Runner, node: u32, name: &str) {
+    runner.run_line(format!("fault pause {node}"), 0);
+    copy_data_directory(runner, node, name);
+    runner.run_line(format!("fault resume {node}"), 0);
+}
+
+#[tokio::test]
+async fn restore_without_deadlines_is_reported_and_gives_no_backup_until_it_has_finished() {
+    let (source, target) = (Runner::start(1).await, Runner::start(1).await);
+    source.run_line("put key 1", 0);
+    source.run_line("backup backup", 0);
+    let hook = ActivityHook("restoring records", Once::new(), || {
+        let status = target.run_json("cluster status", 1);
+        assert_eq!(status["findings"][0]["kind"], "unfinished-restore", "{status}");
+        target.run_line("backup partial", 3).assert_error_contains("a restore has not finished");
+        take_disk_snapshot(&target, 1, "copy");
+    });
+    let (admin, backup) = (
+        target.cluster.create_admin_client().unwrap(),
+        open_backup(&source.get_path("backup")).await,
+    );
+    restore_backup(&admin, &backup, Default::default(), &hook).await.unwrap();
+    let report = target.run_line("salvage copy -o salvaged", 1);
+    assert!(report.get_text().contains("a restore had not finished"), "{}", report.get_text());
+    target.run_line("cluster status --wait 1m", 0);
+    target.run_line("backup whole", 0);
+}
+
+/// A backup opens at most 64 copies at a time, so the last ranges are copied after the restore.
+#[tokio::test]
+async fn backup_that_spans_a_restore_fails() {
+    let (source, target) = (Runner::start(1).await, Runner::start(1).await);
+    source.run_line("put a 1", 0);
+    source.run_line("put z 1", 0);
+    source.run_line("backup backup", 0);
+    target.run_line(
+        format!(
+            "range split {}",
+            Vec::from_iter((0..80).map(|index| format!("m{index}"))).join(" ")
+        ),
+        0,
+    );
+    let hook = ActivityHook("copying ranges", Once::new(), || {
+        target.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+    });
+    let admin = target.cluster.create_admin_client().unwrap();
+    let error =
+        create_backup(&admin, &target.get_path("partial").into(), None, &hook).await.unwrap_err();
+    assert!(error.to_string().contains("a restore has"), "{error}");
+}
+
+#[tokio::test]
+async fn renamed_copy_neither_extends_nor_removes_the_chains_of_the_original() {
+    let original = start_original().await;
+    original.run_line("put key original", 0);
+    let series = original.get_path("series");
+    let line = format!("backup {} --series --keep-chains 1", series.display());
+    let base = original.run_json(&line, 0)["location"].take();
+    let base = base.as_str().unwrap();
+    let copy = start_copy(&original).await;
+    for options in ["", "--full-every 0s"] {
+        copy.run_line(format!("{line} {options}"), 3)
+            .assert_error_contains("cluster_name \"original\"");
+    }
+    copy.run_line(format!("backup next --base {base}"), 3).assert_error_contains("may be a copy");
+    assert_eq!(
+        original.run_json("restore series --dry-run", 0)["source"]["cluster_name"],
+        "original"
+    );
+    copy.run_line(format!("{line} --take-over"), 0);
+    copy.run_line(format!("{line} --full-every 0s"), 0);
+    assert_eq!(fs::read_dir(series).unwrap().count(), 2);
+    assert_eq!(
+        read_export(&original, &format!("--from-backup {base}")),
+        "key,value,encoding\nkey,original,"
+    );
+}
+
+/// The original has not run since it was copied, so only the name distinguishes it from an older state of the copy.
+#[tokio::test]
+async fn salvage_refuses_two_cluster_names_without_a_stated_rename() {
+    let runner = start_original().await;
+    runner.run_line("fault stop 1", 0);
+    copy_data_directory(&runner, 1, "original");
+    runner.set_cluster_name("copy");
+    start_node(&runner);
+    runner.run_line("fault stop 1", 0);
+    let line = format!("salvage original {} -o salvaged", get_data_directory(&runner, 1).display());
+    runner.run_line(&line, 3).assert_error_contains("differ in cluster_name");
+    runner.run_line(format!("{line} --renamed-from original"), 0);
+    assert_eq!(runner.run_json("restore salvaged --dry-run", 0)["source"]["cluster_name"], "copy");
+}
+
+#[tokio::test]
+async fn salvage_refuses_a_directory_that_a_return_to_a_copy_has_discarded() {
+    let runner = Runner::start(1).await;
+    roll_back_after(&runner, async {
+        runner.run_line("put key discarded", 0);
+        runner.run_line("fault stop 1", 0);
+        copy_data_directory(&runner, 1, "discarded");
+    })
+    .await;
+    runner.run_line("put key kept", 0);
+    runner.run_line("fault stop 1", 0);
+    copy_data_directory(&runner, 1, "latest");
+    for directories in ["discarded latest", "latest copy discarded"] {
+        runner
+            .run_line(format!("salvage {directories} -o salvaged"), 3)
+            .assert_error_contains("different histories: their epochs");
+    }
+    runner.run_line("salvage copy latest -o salvaged", 0);
+    assert_eq!(read_export(&runner, "--from-backup salvaged"), "key,value,encoding\nkey,kept,");
+}
+
+/// Each range has one replica, and the salvage gets node 2 from before a transaction.
+#[tokio::test]
+async fn salvage_of_directories_from_different_moments_is_incomplete() {
+    let runner = Runner::start(2).await;
+    runner.run_line("range split b c d e f g h", 0);
+    wait_until("the ranges are balanced", async || {
+        let ranges = runner.run_json("range list", 0);
+        ranges.as_array().unwrap().iter().filter(|range| range["members"] == json!([2])).count()
+            == 4
+    })
+    .await;
+    runner.run_line("cluster verify", 0);
+    take_disk_snapshot(&runner, 2, "earlier");
+    let operations = ["a", "b", "c", "d", "e", "f", "g", "h"]
+        .map(|key| json!({"op": "put", "key": key, "value": "1"}));
+    runner.write_file("transaction.json", json!(operations).to_string());
+    runner.run_line("txn transaction.json --timeout 1m", 0);
+    wait_until("the transaction has settled on node 1, and the salvage reports it", async || {
+        _ = fs::remove_dir_all(runner.get_path("mixed"));
+        take_disk_snapshot(&runner, 1, "later");
+        let output = runner.create_command("salvage later earlier -o mixed").output().unwrap();
+        output.status.code() == Some(1)
+            && String::from_utf8_lossy(&output.stdout).contains("from different moments")
+    })
+    .await;
+    assert_ne!(runner.run_json("restore mixed --dry-run", 0)["incomplete_keys"], json!([]));
+    runner.run_line("fault kill 1 2", 0);
+    let [first, second] = [1, 2].map(|node| get_data_directory(&runner, node));
+    runner.run_line(format!("salvage {} {} -o whole", first.display(), second.display()), 0);
+}
