@@ -39,6 +39,8 @@ const MIN_BATCHES_PER_SECOND: u64 = 50;
 const MIN_WINDOW: usize = 2 * MAX_BATCH_COMMAND_COUNT;
 const INITIAL_WINDOW: usize = 16_384;
 const MAX_WINDOW: usize = 400_000;
+/// A command's timeout runs while it waits for the link, so the limit on bytes starts at this size and follows the latency too.
+const MIN_IN_FLIGHT_BYTES: usize = 2 * MAX_BATCH_BYTES;
 const MAX_IN_FLIGHT_BYTES: usize = 64 << 20;
 /// How far a latency may exceed the lowest one before it counts as queueing. It covers the
 /// difference between ranges with a near and a distant leader.
@@ -71,6 +73,7 @@ struct Window {
     batches: VecDeque<SentBatch>,
     first_number: u64,
     max_count: usize,
+    max_bytes: usize,
     min_latency: Duration,
     in_flight_count: usize,
     in_flight_bytes: usize,
@@ -153,6 +156,7 @@ impl Window {
             batches: VecDeque::new(),
             first_number: 0,
             max_count: INITIAL_WINDOW,
+            max_bytes: MIN_IN_FLIGHT_BYTES,
             min_latency: Duration::MAX,
             in_flight_count: 0,
             in_flight_bytes: 0,
@@ -161,7 +165,7 @@ impl Window {
     }
 
     fn has_room(&self) -> bool {
-        self.in_flight_count < self.max_count && self.in_flight_bytes < MAX_IN_FLIGHT_BYTES
+        self.in_flight_count < self.max_count && self.in_flight_bytes < self.max_bytes
     }
 
     fn add_batch(&mut self, batch: Batch) -> Vec<Submission> {
@@ -192,11 +196,14 @@ impl Window {
         let latency = completion.completed_at.saturating_duration_since(batch.sent_at);
         self.min_latency = self.min_latency.min(latency);
         let is_queued = latency - self.min_latency > MAX_QUEUE_DELAY;
-        self.max_count = if completion.attempt_count == 1 && !is_queued {
-            MAX_WINDOW.min(self.max_count + 1)
+        let size = batch.byte_count.div_ceil(batch.command_count);
+        if completion.attempt_count == 1 && !is_queued {
+            self.max_count = MAX_WINDOW.min(self.max_count + 1);
+            self.max_bytes = MAX_IN_FLIGHT_BYTES.min(self.max_bytes + size);
         } else {
-            MIN_WINDOW.max(self.max_count - 1)
-        };
+            self.max_count = MIN_WINDOW.max(self.max_count - 1);
+            self.max_bytes = MIN_IN_FLIGHT_BYTES.max(self.max_bytes.saturating_sub(size));
+        }
         match completion.outcome? {
             Reply::Write(result) => Ok(result),
             _ => unreachable!("the client checks the reply's variant"),
@@ -277,7 +284,51 @@ fn create_batches(commands: impl Iterator<Item = Command>, batch_size: usize) ->
 
 #[cfg(test)]
 mod tests {
+    use epochkv_client::{Condition, Error, Operation, Refusal, RefusalReason};
+
     use super::*;
+
+    /// Sends 200 batches of 1 MB through a first-in, first-out link. Returns the highest latency, and the last window.
+    fn simulate_link(bytes_per_s: f64) -> (Duration, Window) {
+        let operation = Operation::Put {
+            value: vec![0; 20_000].into(),
+            condition: Condition::Always,
+            returns_previous: false,
+        };
+        let command = Command { key: "key".into(), request_id: "id".into(), operation };
+        let mut unsent = create_batches(std::iter::repeat_n(command, 10_000), 50);
+        let (mut window, mut max_latency, mut now) =
+            (Window::new(), Duration::ZERO, Instant::now());
+        for index in 0..unsent.len() {
+            while window.has_room()
+                && let Some(batch) = unsent.pop_front()
+            {
+                window.add_batch(batch);
+                window.batches.back_mut().unwrap().sent_at = now;
+            }
+            let SentBatch { sent_at, command_count, byte_count, .. } = window.batches[index];
+            now += Duration::from_secs_f64(byte_count as f64 / bytes_per_s);
+            max_latency = max_latency.max(now - sent_at);
+            for _ in 0..command_count {
+                // The window does not depend on the outcome.
+                let outcome = Err(Error::Refused(Refusal::new(RefusalReason::Unavailable, "")));
+                _ = window.finish_command(Completion {
+                    tag: index as u64,
+                    outcome,
+                    attempt_count: 1,
+                    completed_at: now,
+                });
+            }
+        }
+        (max_latency, window)
+    }
+
+    #[test]
+    fn window_keeps_the_queue_of_a_slow_link_short_and_opens_on_a_fast_one() {
+        let (max_latency, _) = simulate_link(2.5e6);
+        assert!(max_latency < Duration::from_secs(3), "max_latency {max_latency:?}");
+        assert_eq!(simulate_link(1e9).1.max_bytes, MAX_IN_FLIGHT_BYTES);
+    }
 
     #[test]
     fn interleaving_keeps_every_item_once_and_spreads_the_start() {
