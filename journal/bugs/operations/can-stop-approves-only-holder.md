@@ -9,10 +9,10 @@ move's target does with an abandoned copy. `declare-lost` saw only the replicas 
 
 **Fix.** Every range must keep its majority, as the manual says. Listing the former members would not suffice, because one that does not
 answer reports nothing. A voter needs a reported replica of the route, a deleted replica counts only from the route's epoch, and
-`declare-lost` examines all replicas of the node. That last change has no test of its own.
+`declare-lost` examines all replicas of the node.
 
 **Test.** `no_node_can_stop_while_a_range_is_stalled`, `ready_member_counts_for_a_majority_only_with_a_replica_of_the_route`,
-`replica_that_was_deleted_before_a_route_does_not_count_for_it`.
+`replica_that_was_deleted_before_a_route_does_not_count_for_it`, `former_member_that_still_has_a_replica_is_not_declared_lost`.
 
 ## Record
 

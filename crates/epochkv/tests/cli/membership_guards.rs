@@ -261,3 +261,23 @@ async fn ready_member_counts_for_a_majority_only_with_a_replica_of_the_route() {
     survey.ranges[1].replicas.remove(&NodeId(3));
     assert!(!can_stop(&survey));
 }
+
+/// The isolated node does not learn of the moves, so it keeps its replicas.
+#[tokio::test]
+async fn former_member_that_still_has_a_replica_is_not_declared_lost() {
+    let runner = Runner::start(4).await;
+    runner.run_line("cluster status --wait 1m", 0);
+    let admin = runner.cluster.create_admin_client().unwrap();
+    let node = admin.list_ranges().await.unwrap()[0].members.last().unwrap().node;
+    runner.run_line(format!("fault isolate {node}"), 0);
+    runner.cluster.kill_nodes(&[node]).await.unwrap();
+    runner.run_line(format!("cluster drain {node} --timeout 1m"), 0);
+    runner.cluster.start_nodes(&[node]).await.unwrap();
+    wait_until("the node answers, and does not vote", async || {
+        let status = admin.get_endpoints()[node.0 as usize - 1].get_status().await;
+        status.is_ok_and(|status| status.replica_count > 0 && status.voting_replica_count == 0)
+    })
+    .await;
+    let output = runner.run_line(format!("cluster declare-lost {node} --timeout 1m"), 3);
+    output.assert_error_contains("holds a trusted or unverified replica");
+}
