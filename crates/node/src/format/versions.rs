@@ -115,6 +115,7 @@ impl VersionedContent for WatchContent {
             | Self::Commands { .. }
             | Self::Reset(_)
             | Self::RequestHorizons(_) => ClusterVersion::V5,
+            Self::CommandsReceipt(..) | Self::ItemsReceipt(..) => ClusterVersion::V6,
         }
     }
 }

@@ -37,8 +37,17 @@ pub(crate) struct SessionId {
     pub number: u64,
 }
 
+/// What one end of a session has received. Since cluster version 6.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SessionReceipt {
+    /// The count of messages that have arrived in order.
+    pub accepted_count: u64,
+    /// The highest sequence number that has arrived, plus 1. If it exceeds `accepted_count`, a message is lost.
+    pub seen_count: u64,
+}
+
 /// From a gateway to a source.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FeedCommand {
     /// Asks for the changes of `keys`, a part of `target`. Without a position they start with the present keys.
     Subscribe { target: WatchTarget, keys: KeyInterval, position: Option<WatchPosition> },
@@ -49,7 +58,7 @@ pub(crate) enum FeedCommand {
 }
 
 /// From a source to a gateway.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FeedItem {
     /// A read has confirmed that the replica has every change that any replica had sent before the subscription.
     /// It is repeated with later positions for the keys that a first listing has not reached.
@@ -88,6 +97,10 @@ pub(crate) enum WatchContent {
     Reset(SessionId),
     /// From a source to the coordinator of these ranges: advance their horizons.
     RequestHorizons(Vec<RangeId>),
+    /// From a source. It uses the control channel, so it also shows that the source runs while its items are delayed.
+    CommandsReceipt(SessionId, SessionReceipt),
+    /// From a gateway.
+    ItemsReceipt(SessionId, SessionReceipt),
 }
 
 /// A message between any two nodes. It may be lost.
@@ -98,6 +111,21 @@ pub(crate) struct WatchMessage {
     pub content: WatchContent,
 }
 
+impl FeedCommand {
+    /// Returns the size that counts toward the limit of the commands in transit.
+    pub fn get_size(&self) -> usize {
+        let content_size = match self {
+            Self::Subscribe { target, keys, .. } => target.get_prefix().len() + get_keys_size(keys),
+            Self::Grant(_) | Self::Close => 0,
+        };
+        size_of::<(FeedId, Self)>() + content_size
+    }
+}
+
+fn get_keys_size(keys: &KeyInterval) -> usize {
+    keys.start.len() + keys.end.as_ref().map_or(0, Bytes::len)
+}
+
 impl FeedItem {
     /// Returns the size that counts toward the limits of buffers.
     pub fn get_size(&self) -> usize {
@@ -106,7 +134,7 @@ impl FeedItem {
             Self::Started { keys, .. }
             | Self::Progress { keys, .. }
             | Self::Ended { keys, .. }
-            | Self::CaughtUp { keys } => keys.start.len() + keys.end.as_ref().map_or(0, Bytes::len),
+            | Self::CaughtUp { keys } => get_keys_size(keys),
             Self::Restarts(history) => history.as_ref().map_or(0, RestartHistory::get_size),
             Self::Purged(_) | Self::Unreached(_) => 0,
         };

@@ -108,6 +108,12 @@ impl Range {
         self.replica.takes_requests() && !self.data.supervision.is_cut_off
     }
 
+    /// Returns whether the replica is serving or about to serve, unless it is cut off.
+    pub fn is_voting_or_switching(&self) -> bool {
+        self.replica.takes_requests()
+            || (self.replica.is_switching() && self.data.role.find_named_index().is_some())
+    }
+
     /// Returns whether the replica, on the node `own_id`, is damaged or unusable and has not caught up. If a majority
     /// is, no other node need have its writes.
     pub fn may_hold_last_copy(&self, own_id: NodeId) -> bool {

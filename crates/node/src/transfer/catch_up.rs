@@ -12,6 +12,8 @@ use crate::range::{
 
 /// The wait before asking for a snapshot of a later epoch, in which the closing usually arrives by itself.
 const CLOSING_WAIT_US: u64 = 600_000;
+/// The same for a replica that the later epoch names, and whose watches would skip versions after a snapshot.
+const WATCHED_CLOSING_WAIT_US: u64 = 2_000_000;
 const RETRY_INTERVAL_US: u64 = 300_000;
 /// The shortest interval between two probes of an image for which the disk or the memory has had no room.
 const PROBE_INTERVAL_US: u64 = 3_000_000;
@@ -36,6 +38,8 @@ pub(super) struct CatchUp {
     /// When the catch-up began, last received an item other than a part of a snapshot, or was last found stalled.
     pub progressed_at_us: u64,
     next_attempt_us: u64,
+    /// The epoch of the local replica, and since when it waits for that closing.
+    awaited_closing: Option<(EpochNumber, u64)>,
     attempt_count: usize,
     /// A lower bound on the size of the image, from the last attempt that ran out of disk space, or the last probe.
     min_image_bytes: u64,
@@ -54,6 +58,7 @@ impl CatchUp {
             max_range_bytes: None,
             progressed_at_us: now_us,
             next_attempt_us: if may_close_itself { now_us + CLOSING_WAIT_US } else { 0 },
+            awaited_closing: None,
             attempt_count: 0,
             min_image_bytes: 1,
             next_probe_us: 0,
@@ -69,6 +74,45 @@ impl CatchUp {
         if self.epoch.number == epoch.number {
             self.known_holder = holder.or(self.known_holder);
         }
+    }
+
+    /// Restarts the wait for a closing whenever the local replica is in a new epoch and still behind. It must have the vote
+    /// in both epochs: its peers then do not count it as failed, and have sent it every closing in between.
+    pub fn track_closings(&mut self, ranges: &RangeTable, context: &mut NodeContext) {
+        let (epoch, boot) = (&self.epoch, Some(context.get_boot()));
+        let range = self.find_predecessor(ranges).filter(|range| {
+            range.data.epoch_number < epoch.number
+                && range.is_voting_or_switching()
+                && epoch.members.iter().any(|member| member.boot == boot)
+        });
+        let Some(range) = range else { return self.awaited_closing = None };
+        if self.awaited_closing.is_none_or(|(awaited, _)| awaited != range.data.epoch_number) {
+            self.awaited_closing = Some((range.data.epoch_number, context.get_time_us()));
+            // The answer is the closing, which the sealer's link may delay.
+            if let Some(holder) = self.known_holder
+                && range.data.id == epoch.range
+                && !range.data.supervision.is_superseded
+            {
+                context.links.send_message(holder, &range.describe_holding());
+            }
+        }
+    }
+
+    /// Returns the local replica of the range, or else the one from which a split has made it.
+    fn find_predecessor<'a>(&self, ranges: &'a RangeTable) -> Option<&'a Range> {
+        ranges.find(self.epoch.range).or_else(|| ranges.find_ancestor(&self.epoch))
+    }
+
+    fn awaits_closing(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
+        self.awaited_closing.is_some_and(|(_, start_us)| {
+            let wait_us = match self.find_predecessor(ranges) {
+                Some(range) if range.data.volatile.is_watched => {
+                    context.backoff.scale_duration(WATCHED_CLOSING_WAIT_US)
+                }
+                _ => CLOSING_WAIT_US,
+            };
+            context.get_time_us() < start_us + wait_us
+        })
     }
 
     pub fn has_donor(&self, node: NodeId) -> bool {
@@ -167,7 +211,7 @@ impl CatchUp {
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Option<NodeId> {
-        if context.get_time_us() < self.next_attempt_us {
+        if context.get_time_us() < self.next_attempt_us || self.awaits_closing(ranges, context) {
             return None;
         }
         if self.awaits_parent_removal(ranges, context) {

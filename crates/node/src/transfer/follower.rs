@@ -399,6 +399,7 @@ impl CatchUps {
         if let Some(range) = range {
             catch_up.record_epoch(range.get_epoch(), None);
         }
+        catch_up.track_closings(ranges, context);
         if !catch_up.is_needed(has_set_aside_files, ranges, context) {
             catch_up.stop_stream(context);
             self.awaiting_snapshot.remove(&id);

@@ -8,12 +8,14 @@
 //! | `gateway` | Keeps each watch's positions and queue, selects the sources, and answers polls |
 //! | `source` | Confirms subscriptions, scans what they lack, and then sends each change |
 //! | `cursor`, `segments` | The positions of a watch's keys, and their encoding |
+//! | `session_channel` | The order, the receipts and the retransmissions of a session's messages |
 //! | `transport` | The messages between gateways and sources |
 
 mod api;
 mod cursor;
 mod gateway;
 mod segments;
+mod session_channel;
 mod source;
 mod transport;
 
@@ -104,7 +106,8 @@ impl Watches {
             match content {
                 WatchContent::Commands { session, sequence, received_bytes, commands } => {
                     let (session, counts) = ((sender, session), (sequence, received_bytes));
-                    if self.source.accept_message(session, counts, &mut self.transport, parts) {
+                    let (has_commands, transport) = (!commands.is_empty(), &mut self.transport);
+                    if self.source.accept_message(session, counts, has_commands, transport, parts) {
                         for (feed, command) in commands {
                             self.source.handle_command((sender, feed), command, parts.ranges);
                         }
@@ -113,6 +116,21 @@ impl Watches {
                 WatchContent::Items { session, sequence, items } => {
                     self.gateway.handle_items((sender, session), sequence, items, parts.context)
                 }
+                WatchContent::CommandsReceipt(session, receipt) => {
+                    let transport = &mut self.transport;
+                    self.gateway.handle_receipt(
+                        (sender, session),
+                        receipt,
+                        transport,
+                        parts.context,
+                    )
+                }
+                WatchContent::ItemsReceipt(session, receipt) => self.source.handle_receipt(
+                    (sender, session),
+                    receipt,
+                    &mut self.transport,
+                    parts,
+                ),
                 WatchContent::Reset(session) => {
                     self.gateway.handle_reset(sender, session, parts.context)
                 }

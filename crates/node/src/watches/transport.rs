@@ -9,9 +9,6 @@ use crate::context::NodeContext;
 use crate::encoding::encode_into;
 use crate::format::{PeerMessage, RelayPath, VersionedContent, WatchContent, WatchMessage};
 
-/// The longest time between two messages of a session, in each direction.
-pub(super) const KEEPALIVE_INTERVAL_US: u64 = 500_000;
-
 #[derive(Debug, Default)]
 pub(super) struct Transport {
     /// The messages for this node, each with its sender.
@@ -41,7 +38,10 @@ impl Transport {
         let has_items = matches!(message.content, WatchContent::Items { .. });
         let channel = if has_items { Channel::Bulk } else { Channel::Control };
         let message: PeerMessage = PeerMessage::Watch(Box::new(message));
-        message.assert_supported(context.get_cluster_version());
+        // A relay may learn of a new cluster version later than the ends of the session.
+        if message.get_min_version() > context.get_cluster_version() {
+            return context.count_event("watch_message_dropped");
+        }
         encode_into(&message, context.links.get_body(node, channel, None));
     }
 

@@ -34,13 +34,13 @@ impl Mirror {
         self.states.values().filter(|(_, value)| value.is_some()).count()
     }
 
-    /// Applies `change`, and returns whether it skips a version. `earlier` are the states that any watcher had been sent
-    /// before the call began.
+    /// Applies `change`, and returns the key's previous state if it skips a version. `earlier` are the states that any
+    /// watcher had been sent before the call began.
     pub(super) fn apply_change(
         &mut self,
         KeyChange { key, value, version }: KeyChange,
         earlier: &KeyStates,
-    ) -> Result<bool, String> {
+    ) -> Result<Option<(u64, Option<Bytes>)>, String> {
         let (key, value) = (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
         if self.cursor.is_none() {
             return Err(format!("a change of {key:?} precedes the first cursor"));
@@ -54,9 +54,8 @@ impl Mirror {
                 ));
             }
         }
-        // A purge raises the version of an absent key.
         let previous = self.states.insert(key, (version, value));
-        Ok(previous.is_some_and(|(previous, value)| value.is_some() && version > previous + 1))
+        Ok(previous.filter(|(previous_version, _)| version > previous_version + 1))
     }
 
     /// Checks that a watcher of `keys` that has caught up lacks none of the `earlier` states.

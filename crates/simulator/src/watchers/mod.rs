@@ -1,9 +1,10 @@
 //! Clients that watch keys during the faults. They pause, change their nodes, and return to earlier cursors.
 //!
 //! Each event must be a state of its key, and none may precede one that any watcher had been sent before the call. A call
-//! that has caught up must have all of those, and skips no version unless its node has subscribed again. After the faults,
-//! each watcher must equal the store.
+//! that has caught up must have all of those, and skips no version without a cause that [`gaps`] accepts. After the
+//! faults, each watcher must equal the store.
 
+mod gaps;
 mod mirror;
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use epochkv_node::{
     Request, Response, WatchCommand, WatchError, WatchRequest, WatchTarget, WatchUpdate,
 };
 
+use self::gaps::{Gap, GapChecker};
 use self::mirror::KeyStates;
 pub use self::mirror::Mirror;
 use crate::faults::REMOVAL_KEY;
@@ -27,6 +29,8 @@ const CONVERGENCE_TIMEOUT_US: u64 = 30_000_000;
 /// A gateway counts one of these events before it can skip a version.
 const RESUBSCRIPTION_COUNTERS: [&str; 3] =
     ["watch_subscription_ended", "watch_session_failed", "watch_fell_behind"];
+/// A gateway or a source counts one of these events when it has no room for the changes of a watch.
+const OVERFLOW_COUNTERS: [&str; 2] = ["watch_fell_behind", "watch_source_overflow"];
 const PURGE_COUNTER: &str = "tombstones_purged";
 
 /// One step of a script's watcher.
@@ -57,7 +61,9 @@ struct Call {
     is_caught_up: bool,
     /// The latest states that any watcher had been sent at the start.
     earlier_states: KeyStates,
+    start_us: u64,
     resubscription_count: u64,
+    overflow_count: u64,
 }
 
 /// Through which nodes a watcher calls.
@@ -84,6 +90,7 @@ pub(crate) struct Watchers {
     watchers: Vec<Watcher>,
     latest_states: KeyStates,
     call_count: u64,
+    gap_checker: GapChecker,
 }
 
 impl Watchers {
@@ -146,6 +153,13 @@ impl Simulation {
 
     /// Runs five times a second. The first drawn watcher is never disturbed, so that the others have states to be compared with.
     pub fn advance_watchers(&mut self) {
+        if self.watchers.watchers.is_empty() {
+            return;
+        }
+        let (now_us, epochs) = (self.get_time_us(), &self.monitor.latest_epochs);
+        let boots = self.machines.iter().map(|machine| machine.get_boot()).collect();
+        let fault_end_us = self.faults.end_us.max(self.faults.delayed_until_us);
+        self.watchers.gap_checker.observe_cluster(epochs, boots, fault_end_us, now_us);
         for index in 0..self.watchers.watchers.len() {
             if self.faults.is_running && (1..self.scenario.watcher_count).contains(&index) {
                 self.disturb_watcher(index);
@@ -196,7 +210,9 @@ impl Simulation {
             is_polling: false,
             is_caught_up: false,
             earlier_states: self.watchers.latest_states.clone(),
+            start_us: self.get_time_us(),
             resubscription_count: self.count_resubscriptions(machine_index),
+            overflow_count: self.count_events(&OVERFLOW_COUNTERS),
         };
         let Watcher { target, mirror, call: slot, .. } = &mut self.watchers.watchers[index];
         let request = WatchRequest {
@@ -212,6 +228,16 @@ impl Simulation {
     fn count_resubscriptions(&mut self, machine_index: usize) -> u64 {
         let counters = self.get_process(machine_index).node.get_status().counters;
         RESUBSCRIPTION_COUNTERS.iter().filter_map(|&name| counters.get(name)).sum()
+    }
+
+    /// Returns the sum of the counters `names` of all processes, past and present.
+    fn count_events(&self, names: &[&str]) -> u64 {
+        let mut count = names.iter().map(|name| self.counters.get_count(name)).sum();
+        for process in self.machines.iter().filter_map(|machine| machine.process.as_ref()) {
+            let counters = process.node.get_status().counters;
+            count += names.iter().filter_map(|&name| counters.get(name)).sum::<u64>();
+        }
+        count
     }
 
     fn poll_watch(&mut self, index: usize) {
@@ -267,7 +293,7 @@ impl Simulation {
         let Watchers { watchers, latest_states, .. } = &mut self.watchers;
         let Watcher { target, mirror, call, .. } = &mut watchers[index];
         let (call, keys) = (call.as_mut().expect("a result has a call"), target.to_interval());
-        let (workload, mut skipped_key) = (&self.clients.workload, None);
+        let (workload, mut skipped_keys) = (&self.clients.workload, Vec::new());
         for (change, buffer) in
             update.iter_changes().filter(|(change, _)| change.key != REMOVAL_KEY)
         {
@@ -275,8 +301,10 @@ impl Simulation {
             if !keys.contains(&key) {
                 return Err(format!("{key:?} is outside {target:?}"));
             }
-            if mirror.apply_change(change, &call.earlier_states)? && call.is_caught_up {
-                skipped_key = Some(key.clone());
+            if let Some((_, previous_value)) = mirror.apply_change(change, &call.earlier_states)?
+                && call.is_caught_up
+            {
+                skipped_keys.push((key.clone(), previous_value.is_none()));
             }
             self.counters.add_count("sim_watch_event", 1);
             let (version, value) = mirror.states[&key].clone();
@@ -296,19 +324,25 @@ impl Simulation {
             let is_never_deleted = |key: &Bytes| workload.is_written_once(key);
             mirror.check_coverage(&keys, &call.earlier_states, is_never_deleted)?;
         }
-        let (machine_index, resubscription_count) = (call.machine_index, call.resubscription_count);
-        if let Some(key) = skipped_key {
-            self.counters.add_count("sim_watch_gap", 1);
-            if self.count_resubscriptions(machine_index) == resubscription_count {
-                return Err(format!(
-                    "a version of {key:?} is missing, although the watch has kept up"
-                ));
-            }
+        let Call { machine_index, start_us, resubscription_count, overflow_count, .. } = *call;
+        // A gap after a value needs a cause that explains all others too.
+        if let Some((key, follows_deletion)) = skipped_keys.into_iter().min_by_key(|gap| gap.1) {
+            self.counters.add_count("sim_watch_gap", u64::from(!follows_deletion));
+            let gap = Gap {
+                key,
+                call_start_us: start_us,
+                time_us: now_us,
+                follows_deletion,
+                has_resubscribed: self.count_resubscriptions(machine_index) > resubscription_count,
+                has_fallen_behind: self.count_events(&OVERFLOW_COUNTERS) > overflow_count,
+            };
+            self.watchers.gap_checker.gaps.push(gap);
         }
         Ok(())
     }
 
-    /// Checks that each watcher comes to equal the store, and that only a purge has expired a cursor.
+    /// Checks that each watcher comes to equal the store, that each gap has a cause, and that only a purge has expired a
+    /// cursor.
     pub fn check_watchers(&mut self) -> Result<(), Failure> {
         if self.watchers.watchers.is_empty() {
             return Ok(());
@@ -337,10 +371,14 @@ impl Simulation {
             Ok(())
         })?;
         // The monitor can miss a short epoch, so this uses the nodes' counters.
-        let mut processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
-        let has_purge = self.counters.get_count(PURGE_COUNTER) > 0
-            || processes
-                .any(|process| process.node.get_status().counters.contains_key(PURGE_COUNTER));
+        let has_purge = self.count_events(&[PURGE_COUNTER]) > 0;
+        if let Some(gap) = self.watchers.gap_checker.find_unexplained_gap(has_purge) {
+            let (key, time_us) = (&gap.key, gap.time_us);
+            let message = format!(
+                "a version of {key:?} is missing at {time_us} us, without a failure or a move"
+            );
+            return Err(self.create_failure(FailureKind::History, message));
+        }
         if self.counters.get_count("sim_watch_expired") > 0 && !has_purge {
             return Err(
                 self.create_failure(FailureKind::Response, "a cursor has expired without a purge")

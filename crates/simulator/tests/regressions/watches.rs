@@ -1,13 +1,13 @@
 //! Watches across purges, splits, moves, state transfers and lagging replicas. The simulator checks each event too.
 
-use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_consensus::{NodeId, Pin, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation, Transaction, TransactionOperation};
 use epochkv_node::Request;
 use epochkv_simulator::WatchAction::{
     self, Check, Connect, Continue, Create, Disconnect, Pause, PollOnce,
 };
-use epochkv_simulator::{Action, Counters, NodeFault, Scenario};
+use epochkv_simulator::{Action, Counters, Mirror, NodeFault, Scenario};
 
 use super::scripts::*;
 
@@ -203,6 +203,105 @@ fn switches_and_splits_skip_and_repeat_nothing() {
             (2, 400)
         );
     }
+}
+
+/// Writes `a/1` every 20 ms from 3 s to 9 s, and requires that a watcher at `node` has the last version at 16 s.
+fn watch_busy_key(node: u32) -> Script {
+    let is_complete = |keys: &Mirror| keys.find_state("a/1") == Some((300, true));
+    let send_one = |index: u64| send_write(3_000 + 20 * index, "a/1", create_put(1));
+    (0..300)
+        .flat_map(send_one)
+        .chain(start_watcher("a/", node, [(16_000, Check(is_complete))]))
+        .collect()
+}
+
+#[track_caller]
+fn assert_every_version_arrives(scenario: Scenario) -> Counters {
+    let counters = run_passing_scenario(scenario).load_counters;
+    for (name, expected) in [("watch_opened", 1), ("sim_watch_event", 300)] {
+        assert_eq!(counters.get_count(name), expected, "{name}");
+    }
+    counters
+}
+
+/// Runs `fault` while node 5, which has no replica, watches a busy key through node 6.
+#[track_caller]
+fn assert_remote_watch_survives(fault: Script) -> Counters {
+    let script = [watch_busy_key(5), fault];
+    let counters = assert_every_version_arrives(Scenario {
+        initial_node_count: 6,
+        machine_regions: vec![0, 1, 2, 3, 4, 4],
+        ..create_idle_scenario(LEADER, &script)
+    });
+    assert_eq!(counters.get_count("sim_cause_move"), 0);
+    counters
+}
+
+#[test]
+fn paused_gateway_skips_no_version() {
+    for duration_ms in [1_200, 4_000] {
+        let pause = create_script(4_000, Action::Stop(NodeId(5), duration_ms * 1000));
+        assert_ne!(assert_remote_watch_survives(pause).get_count("watch_message_dropped"), 0);
+    }
+}
+
+#[test]
+fn short_cut_between_gateway_and_source_skips_no_version() {
+    for (sender, receiver) in [(5, 6), (6, 5)] {
+        let counters =
+            assert_remote_watch_survives(cut_links(4_000, &[sender], &[receiver], 1_200));
+        assert_ne!(counters.get_count("watch_messages_retransmitted"), 0);
+    }
+}
+
+#[test]
+fn congested_bulk_channel_skips_no_version() {
+    assert_remote_watch_survives(create_script(
+        4_000,
+        Action::StallBulkChannel(NodeId(5), 5_000_000),
+    ));
+}
+
+#[test]
+fn quick_switches_behind_a_slow_link_skip_no_version() {
+    // Node 3 announces later epochs to node 1, which still waits for the messages of node 2.
+    let delay_link = |(sender, receiver)| {
+        create_script(START_MS, Action::DelayLink(NodeId(sender), NodeId(receiver), 350_000))
+    };
+    for interval_ms in (60..=140).step_by(10) {
+        let switch_twice = |index: u64| {
+            let leader_region = Some(format!("region-{}", index % 3));
+            let protocol = PinnedProtocol::MultiPaxos { leader_region };
+            let pin = Some(Pin { protocol, is_strict: true, expires_at_ms: None });
+            let time_ms = 3_500 + (interval_ms + 130) * index;
+            [
+                send_command(time_ms, 3, ConfigCommand::Pin { interval: Default::default(), pin }),
+                send_command(time_ms + interval_ms, 3, ConfigCommand::Verify),
+            ]
+            .concat()
+        };
+        let script = [
+            [(2, 1), (1, 2)].into_iter().flat_map(delay_link).collect(),
+            (0..16).flat_map(switch_twice).collect(),
+            (0..300).flat_map(|index| send_put(3_000 + 20 * index, 2, "b", 1)).collect(),
+            watch_busy_key(1),
+        ];
+        assert_every_version_arrives(Scenario {
+            replica_count: 3,
+            initial_node_count: 3,
+            machine_regions: vec![0, 1, 2],
+            delays_us: [[3_000; 5]; 5],
+            ..create_idle_scenario(LEADER, &script)
+        });
+    }
+}
+
+#[test]
+fn short_loss_of_the_majority_skips_no_version() {
+    // Nodes 3 to 5 stop together, so no switch can leave out the source.
+    let pause = |node| create_script(4_000, Action::Stop(NodeId(node), 1_500_000));
+    let script = [(3..=5).flat_map(pause).collect(), watch_busy_key(1)];
+    assert_every_version_arrives(create_idle_scenario(pin_leader_to_node_1(), &script));
 }
 
 #[test]

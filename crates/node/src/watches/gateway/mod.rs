@@ -12,10 +12,11 @@ use rustc_hash::FxHashMap;
 use self::sessions::GatewaySessions;
 use self::watch::Watch;
 use super::api::{WatchCommand, WatchError, WatchResult};
+use super::session_channel::Delivery;
 use super::transport::{Transport, get_buffer_limit_bytes};
 use crate::Refusal;
 use crate::context::NodeContext;
-use crate::format::{FeedId, FeedItem, SessionId};
+use crate::format::{FeedId, FeedItem, SessionId, SessionReceipt};
 
 /// Further watches are refused as overloaded.
 const MAX_WATCH_COUNT: usize = 65_536;
@@ -99,8 +100,10 @@ impl Gateway {
             return;
         }
         let size = items.iter().map(|(_, item)| item.get_size()).sum();
-        if !self.sessions.receive_message(node, sequence, size, context.get_time_us()) {
-            return self.end_session(node, context);
+        match self.sessions.receive_message(node, sequence, size, context) {
+            Delivery::Accept => {}
+            Delivery::Discard => return,
+            Delivery::EndSession => return self.end_session(node, context),
         }
         for (feed, item) in items {
             let Some(watch) =
@@ -109,21 +112,38 @@ impl Gateway {
                 continue;
             };
             self.queue_bytes += item.get_size();
-            watch.push_item((node, session.number), Some(item));
+            watch.push_item((node, session.number), Some(item), context.get_time_us());
             set_timer(&mut self.timers, watch, 0);
         }
     }
 
-    /// Makes the watches with at least the mean size of a queue fall behind.
+    /// Makes the watches with at least the mean backlog fall behind.
     fn discard_long_queues(&mut self, context: &mut NodeContext) {
-        let queue_count = self.watches.values().filter(|watch| watch.get_queue_bytes() > 0).count();
-        let mean_bytes = self.queue_bytes / queue_count;
-        for watch in self.watches.values_mut().filter(|watch| watch.get_queue_bytes() >= mean_bytes)
-        {
+        let get_backlog = {
+            let now_us = context.get_time_us();
+            move |watch: &Watch| watch.get_backlog(now_us)
+        };
+        let backlogs = self.watches.values().map(get_backlog).filter(|&backlog| backlog > 0);
+        let mean_backlog = backlogs.clone().sum::<u128>() / backlogs.count() as u128;
+        for watch in self.watches.values_mut().filter(|watch| get_backlog(watch) >= mean_backlog) {
             context.count_event("watch_fell_behind");
             self.queue_bytes -= watch.get_queue_bytes();
             watch.unsubscribe_all(&mut self.sessions);
             set_timer(&mut self.timers, watch, 0);
+        }
+    }
+
+    pub fn handle_receipt(
+        &mut self,
+        (node, session): (NodeId, SessionId),
+        receipt: SessionReceipt,
+        transport: &mut Transport,
+        context: &mut NodeContext,
+    ) {
+        if self.sessions.has_session(node, session)
+            && !self.sessions.handle_receipt(node, receipt, transport, context)
+        {
+            self.end_session(node, context);
         }
     }
 
@@ -138,7 +158,7 @@ impl Gateway {
         context.count_event("watch_session_failed");
         for id in watch_ids {
             let watch = self.watches.get_mut(&id).expect("a watch leaves its sessions at its end");
-            watch.push_item(source, None);
+            watch.push_item(source, None, context.get_time_us());
             set_timer(&mut self.timers, watch, 0);
         }
     }

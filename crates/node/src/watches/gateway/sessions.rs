@@ -1,15 +1,24 @@
-//! A gateway's sessions, one per source. A gap or a silence ends the session, and its watches subscribe again.
+//! A gateway's sessions, one per source. A silence ends the session, and its watches subscribe again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use epochkv_consensus::NodeId;
 
 use crate::context::NodeContext;
-use crate::format::{FeedCommand, FeedId, RelayPath, SessionId, WatchContent};
-use crate::watches::transport::{KEEPALIVE_INTERVAL_US, Transport};
+use crate::format::{FeedCommand, FeedId, SessionId, SessionReceipt, WatchContent};
+use crate::watches::session_channel::{Delivery, SessionChannel};
+use crate::watches::transport::Transport;
 
-/// The silence after which a source counts as failed.
+/// The silence after which a source counts as failed. A suspicion does not suffice, because a short pause causes one.
 const SESSION_TIMEOUT_US: u64 = 2_000_000;
+/// The same for a source whose receipts arrive, and whose items do not. Those can wait behind the parts of a snapshot.
+const STALL_TIMEOUT_US: u64 = 30_000_000;
+/// A message ends with the command that takes it to this size.
+const MESSAGE_SIZE: usize = 64 << 10;
+/// The size of the commands in transit at which further ones wait. They share the control channel with the votes.
+const COMMAND_WINDOW_BYTES: usize = 1 << 20;
+
+type Command = (FeedId, FeedCommand);
 
 /// A source, and the number of a session with it.
 pub(super) type SourceId = (NodeId, u64);
@@ -17,15 +26,39 @@ pub(super) type SourceId = (NodeId, u64);
 #[derive(Debug)]
 struct Session {
     id: SessionId,
-    path: RelayPath,
+    channel: SessionChannel<Command>,
     watch_ids: BTreeSet<u64>,
-    commands: Vec<(FeedId, FeedCommand)>,
-    sent_count: u64,
-    sent_at_us: u64,
-    received_count: u64,
-    received_at_us: u64,
+    commands: VecDeque<Command>,
     received_bytes: u64,
     acknowledged_bytes: u64,
+}
+
+impl Session {
+    fn has_sendable_commands(&self) -> bool {
+        !self.commands.is_empty() && self.channel.get_unacknowledged_bytes() < COMMAND_WINDOW_BYTES
+    }
+
+    /// Returns the commands of the next message, and their size.
+    fn take_commands(&mut self) -> (Vec<Command>, usize) {
+        let (mut commands, mut size) = (Vec::new(), 0);
+        while size < MESSAGE_SIZE && self.has_sendable_commands() {
+            size += self.commands[0].1.get_size();
+            commands.extend(self.commands.pop_front());
+        }
+        (commands, size)
+    }
+
+    fn send_message(
+        &mut self,
+        (sequence, commands): (u64, Vec<Command>),
+        transport: &mut Transport,
+        context: &mut NodeContext,
+    ) {
+        let (session, received_bytes) = (self.id, self.received_bytes);
+        self.acknowledged_bytes = received_bytes;
+        let content = WatchContent::Commands { session, sequence, received_bytes, commands };
+        transport.send_content(self.channel.path, content, context);
+    }
 }
 
 #[derive(Debug, Default)]
@@ -45,13 +78,9 @@ impl GatewaySessions {
             self.opened_count += 1;
             Session {
                 id: SessionId { boot: context.get_boot(), number: self.opened_count },
-                path: context.create_relay_path(node),
+                channel: SessionChannel::new(node, context),
                 watch_ids: BTreeSet::new(),
-                commands: Vec::new(),
-                sent_count: 0,
-                sent_at_us: context.get_time_us(),
-                received_count: 0,
-                received_at_us: context.get_time_us(),
+                commands: VecDeque::new(),
                 received_bytes: 0,
                 acknowledged_bytes: 0,
             }
@@ -68,7 +97,7 @@ impl GatewaySessions {
             if matches!(command, FeedCommand::Close) {
                 session.watch_ids.remove(&feed.watch_id);
             }
-            session.commands.push((feed, command));
+            session.commands.push_back((feed, command));
         }
     }
 
@@ -76,18 +105,34 @@ impl GatewaySessions {
         self.sessions.get(&node).is_some_and(|session| session.id == id)
     }
 
-    /// Notes items of `size` in the session with `node`. Returns false if an earlier message is missing.
+    /// Notes a message with items of `size` in the session with `node`.
     pub fn receive_message(
         &mut self,
         node: NodeId,
         sequence: u64,
         size: usize,
-        now_us: u64,
+        context: &NodeContext,
+    ) -> Delivery {
+        let Some(session) = self.sessions.get_mut(&node) else { return Delivery::Discard };
+        let delivery = session.channel.receive_message(sequence, size > 0, context);
+        if delivery == Delivery::Accept {
+            session.received_bytes += size as u64;
+        }
+        delivery
+    }
+
+    /// Retransmits the commands that `node` lacks. Returns false if that is impossible.
+    pub fn handle_receipt(
+        &mut self,
+        node: NodeId,
+        receipt: SessionReceipt,
+        transport: &mut Transport,
+        context: &mut NodeContext,
     ) -> bool {
         let Some(session) = self.sessions.get_mut(&node) else { return false };
-        session.received_bytes += size as u64;
-        (session.received_count, session.received_at_us) = (session.received_count + 1, now_us);
-        session.received_count - 1 == sequence
+        let Some(messages) = session.channel.handle_receipt(receipt, context) else { return false };
+        messages.into_iter().for_each(|message| session.send_message(message, transport, context));
+        true
     }
 
     /// Ends the session with `node`, and returns it with its watches.
@@ -98,36 +143,35 @@ impl GatewaySessions {
     pub fn list_failed_sources(&self, context: &NodeContext) -> Vec<NodeId> {
         let timeout_us = context.backoff.scale_duration(SESSION_TIMEOUT_US);
         let remote = self.sessions.iter().filter(|&(&node, _)| node != context.get_own_id());
-        let failed = remote.filter(|&(&node, session)| {
-            !context.is_usable_peer(node)
-                || context.get_time_us() > session.received_at_us + timeout_us
+        let failed = remote.filter(|(_, Session { channel, .. })| {
+            channel.get_silence_us() > timeout_us
+                || channel.get_stall_us() > STALL_TIMEOUT_US.max(timeout_us)
         });
         failed.map(|(&node, _)| node).collect()
     }
 
     pub fn has_commands(&self) -> bool {
-        self.sessions.values().any(|session| !session.commands.is_empty())
+        self.sessions.values().any(Session::has_sendable_commands)
     }
 
-    /// Sends the commands, acknowledgements and keepalives, and drops the sessions that no watch uses.
+    /// Sends the commands, receipts and keepalives, and drops the sessions that no watch uses.
     pub fn send_commands(&mut self, transport: &mut Transport, context: &mut NodeContext) {
         let now_us = context.get_time_us();
         self.sessions.retain(|_, session| {
-            if !session.commands.is_empty()
-                || session.received_bytes > session.acknowledged_bytes
-                || now_us >= session.sent_at_us + KEEPALIVE_INTERVAL_US
-            {
-                let content = WatchContent::Commands {
-                    session: session.id,
-                    sequence: session.sent_count,
-                    received_bytes: session.received_bytes,
-                    commands: std::mem::take(&mut session.commands),
-                };
-                (session.sent_count, session.sent_at_us) = (session.sent_count + 1, now_us);
-                session.acknowledged_bytes = session.received_bytes;
-                transport.send_content(session.path, content, context);
+            session.channel.advance_time(now_us);
+            if let Some(receipt) = session.channel.take_receipt(context) {
+                let content = WatchContent::ItemsReceipt(session.id, receipt);
+                transport.send_content(session.channel.path, content, context);
             }
-            !session.watch_ids.is_empty()
+            if session.has_sendable_commands()
+                || session.received_bytes > session.acknowledged_bytes
+                || session.channel.needs_keepalive(now_us)
+            {
+                let (commands, size) = session.take_commands();
+                let sequence = session.channel.record_message(&commands, size, context);
+                session.send_message((sequence, commands), transport, context);
+            }
+            !session.watch_ids.is_empty() || !session.commands.is_empty()
         });
     }
 }

@@ -79,6 +79,8 @@ pub(super) struct Watch {
     /// `None` is the end of the source's session.
     queue: VecDeque<(SourceId, Option<FeedItem>)>,
     queue_bytes: usize,
+    /// When the queue last ceased to be empty.
+    queued_since_us: u64,
     /// Set while a segment has no source.
     next_attempt_us: Option<u64>,
     attempted_at_us: u64,
@@ -152,6 +154,7 @@ impl Watch {
             sources: BTreeSet::new(),
             queue: VecDeque::new(),
             queue_bytes: 0,
+            queued_since_us: now_us,
             next_attempt_us: Some(0),
             attempted_at_us: 0,
             cursor,
@@ -167,8 +170,16 @@ impl Watch {
         self.queue_bytes
     }
 
+    /// Returns the size of the queue times its age. A watcher that keeps up has a small one, also during a burst.
+    pub fn get_backlog(&self, now_us: u64) -> u128 {
+        self.queue_bytes as u128 * u128::from(now_us - self.queued_since_us + 1)
+    }
+
     /// Queues an item of `source`, or with `None` the end of its session.
-    pub fn push_item(&mut self, source: SourceId, item: Option<FeedItem>) {
+    pub fn push_item(&mut self, source: SourceId, item: Option<FeedItem>, now_us: u64) {
+        if self.queue.is_empty() {
+            self.queued_since_us = now_us;
+        }
         self.queue_bytes += item.as_ref().map_or(0, FeedItem::get_size);
         self.queue.push_back((source, item));
     }

@@ -23,11 +23,12 @@ use self::queued_writes::QueueEnds;
 use self::scans::Scan;
 use self::sessions::SourceSessions;
 use super::segments::{find_remainder, intersect_intervals};
+use super::session_channel::Delivery;
 use super::transport::Transport;
 use crate::context::NodeContext;
 use crate::format::{
-    FeedCommand, FeedId, FeedItem, SessionId, WatchContent, WatchPosition, WatchTarget,
-    encode_change,
+    FeedCommand, FeedId, FeedItem, SessionId, SessionReceipt, WatchContent, WatchPosition,
+    WatchTarget, encode_change,
 };
 use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
@@ -130,11 +131,14 @@ impl Source {
         }
     }
 
-    /// Returns whether the message continues or starts the session of `gateway`. Otherwise the gateway is told.
+    /// Returns whether the message starts the session of `gateway`, or is its next one.
+    ///
+    /// The first message is never retransmitted, because only an open session sends receipts. So no session opens twice.
     pub fn accept_message(
         &mut self,
         (gateway, session): (NodeId, SessionId),
-        (sequence, received_bytes): (u64, u64),
+        counts @ (sequence, _): (u64, u64),
+        has_commands: bool,
         transport: &mut Transport,
         NodeParts { ranges, context, .. }: &mut NodeParts,
     ) -> bool {
@@ -143,19 +147,30 @@ impl Source {
             self.sessions.open_session(gateway, session, context);
         }
         if self.sessions.has_session(gateway, session) {
-            if self.sessions.receive_message(
-                gateway,
-                sequence,
-                received_bytes,
-                context.get_time_us(),
-            ) {
-                return true;
+            match self.sessions.receive_message(gateway, counts, has_commands, context) {
+                Delivery::Accept => return true,
+                Delivery::Discard => return false,
+                Delivery::EndSession => self.close_session(gateway, ranges),
             }
-            self.close_session(gateway, ranges);
         }
         let path = context.create_relay_path(gateway);
         transport.send_content(path, WatchContent::Reset(session), context);
         false
+    }
+
+    /// If this ends the session, the gateway's next message gets a reset.
+    pub fn handle_receipt(
+        &mut self,
+        (gateway, session): (NodeId, SessionId),
+        receipt: SessionReceipt,
+        transport: &mut Transport,
+        NodeParts { ranges, context, .. }: &mut NodeParts,
+    ) {
+        if self.sessions.has_session(gateway, session)
+            && !self.sessions.handle_receipt(gateway, receipt, transport, context)
+        {
+            self.close_session(gateway, ranges);
+        }
     }
 
     pub fn handle_command(&mut self, feed: FeedKey, command: FeedCommand, ranges: &mut RangeTable) {

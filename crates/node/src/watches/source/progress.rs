@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use epochkv_consensus::{NodeId, RangeId};
+use epochkv_consensus::{EpochNumber, NodeId, RangeId};
 use epochkv_kv::Store;
 
 use super::{Source, Stage, Subscription};
@@ -12,8 +12,10 @@ use crate::range::{Range, RangeTable};
 use crate::watches::transport::Transport;
 
 const PROGRESS_INTERVAL_US: u64 = 200_000;
-/// How long a voter may lack a majority, or be in a switch, before its subscriptions end.
-const MAX_OUTAGE_US: u64 = 2_000_000;
+/// How long a voter may suspect its majority, or know of a later epoch, before its subscriptions end.
+const MAX_CUT_OFF_US: u64 = 2_000_000;
+/// The same for one switch, or the opening of one epoch. That takes seconds under load, and no other replica is ahead.
+const MAX_OUTAGE_US: u64 = 10_000_000;
 /// The time between two horizons while a position is before a change that was sent. A resumed watch repeats such changes.
 const ACTIVE_HORIZON_INTERVAL_US: u64 = 2_000_000;
 /// The same for an idle range of a watch on several ranges, whose cursor is small only if their positions are close.
@@ -29,7 +31,11 @@ pub(super) struct RangeProgress {
     covering_s: u32,
     /// When a horizon was last requested.
     horizon_at_us: Option<u64>,
-    outage_start_us: Option<u64>,
+    checked_at_us: u64,
+    /// The epoch in which `outage_us` and `cut_off_us` have accumulated.
+    checked_epoch: Option<EpochNumber>,
+    outage_us: u64,
+    cut_off_us: u64,
 }
 
 /// Returns the replica of range `id`, if it has reported every change since the range's first subscription.
@@ -52,13 +58,21 @@ impl RangeProgress {
     /// Returns whether the replica still gets its range's commands.
     fn check_replica(&mut self, range: &Range, context: &NodeContext) -> bool {
         let now_us = context.get_time_us();
-        if !range.may_be_obsolete() {
-            self.outage_start_us = None;
-            return true;
+        // A longer interval between two checks is a pause of this node.
+        let elapsed_us = (now_us - std::mem::replace(&mut self.checked_at_us, now_us))
+            .min(2 * PROGRESS_INTERVAL_US);
+        let epoch_number = Some(range.data.epoch_number);
+        let is_same_epoch =
+            std::mem::replace(&mut self.checked_epoch, epoch_number) == epoch_number;
+        for (duration_us, is_running) in [
+            (&mut self.outage_us, range.may_be_obsolete()),
+            (&mut self.cut_off_us, range.data.supervision.is_cut_off),
+        ] {
+            *duration_us = if is_running && is_same_epoch { *duration_us + elapsed_us } else { 0 };
         }
-        let outage_us = now_us - *self.outage_start_us.get_or_insert(now_us);
-        (range.is_serving() || range.is_about_to_serve())
-            && outage_us < context.backoff.scale_duration(MAX_OUTAGE_US)
+        range.is_voting_or_switching()
+            && self.cut_off_us <= context.backoff.scale_duration(MAX_CUT_OFF_US)
+            && self.outage_us <= context.backoff.scale_duration(MAX_OUTAGE_US)
     }
 
     fn take_horizon_request(&mut self, range: &Range, now_us: u64) -> bool {

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use epochkv_consensus::{LogPosition, NodeId};
 
 use crate::context::NodeContext;
-use crate::format::{FeedId, FeedItem, RelayPath, SessionId, WatchContent};
-use crate::watches::transport::{KEEPALIVE_INTERVAL_US, Transport, get_buffer_limit_bytes};
+use crate::format::{FeedId, FeedItem, SessionId, SessionReceipt, WatchContent};
+use crate::watches::session_channel::{Delivery, SessionChannel};
+use crate::watches::transport::{Transport, get_buffer_limit_bytes};
 
 /// The silence after which a gateway's subscriptions end.
 const SESSION_TIMEOUT_US: u64 = 10_000_000;
@@ -16,16 +17,24 @@ type Items = Vec<(FeedId, FeedItem)>;
 #[derive(Debug)]
 struct Session {
     id: SessionId,
-    path: RelayPath,
-    received_count: u64,
-    received_at_us: u64,
-    sent_count: u64,
-    sent_at_us: u64,
+    channel: SessionChannel<(FeedId, FeedItem)>,
     open_items: Items,
     /// Each batch with the log position on which it rests. An execution can count this node's unsynced vote.
     held_batches: VecDeque<(LogPosition, Items)>,
     pushed_bytes: u64,
     acknowledged_bytes: u64,
+}
+
+impl Session {
+    fn send_message(
+        &self,
+        (sequence, items): (u64, Items),
+        transport: &mut Transport,
+        context: &mut NodeContext,
+    ) {
+        let content = WatchContent::Items { session: self.id, sequence, items };
+        transport.send_content(self.channel.path, content, context);
+    }
 }
 
 /// The sessions by gateway.
@@ -52,11 +61,7 @@ impl SourceSessions {
     pub fn open_session(&mut self, gateway: NodeId, id: SessionId, context: &NodeContext) {
         let session = Session {
             id,
-            path: context.create_relay_path(gateway),
-            received_count: 0,
-            received_at_us: context.get_time_us(),
-            sent_count: 0,
-            sent_at_us: context.get_time_us(),
+            channel: SessionChannel::new(gateway, context),
             open_items: Vec::new(),
             held_batches: VecDeque::new(),
             pushed_bytes: 0,
@@ -71,26 +76,38 @@ impl SourceSessions {
         }
     }
 
-    /// Notes a message of the session of `gateway`. Returns false if an earlier one is missing.
+    /// Notes a message of the session of `gateway`.
     pub fn receive_message(
         &mut self,
         gateway: NodeId,
-        sequence: u64,
-        received_bytes: u64,
-        now_us: u64,
-    ) -> bool {
-        let Some(session) = self.sessions.get_mut(&gateway) else { return false };
+        (sequence, received_bytes): (u64, u64),
+        has_commands: bool,
+        context: &NodeContext,
+    ) -> Delivery {
+        let Some(session) = self.sessions.get_mut(&gateway) else { return Delivery::EndSession };
         let received_bytes = received_bytes.clamp(session.acknowledged_bytes, session.pushed_bytes);
         self.unacknowledged_bytes -= received_bytes - session.acknowledged_bytes;
-        (session.acknowledged_bytes, session.received_at_us) = (received_bytes, now_us);
-        session.received_count += 1;
-        session.received_count - 1 == sequence
+        session.acknowledged_bytes = received_bytes;
+        session.channel.receive_message(sequence, has_commands, context)
+    }
+
+    /// Retransmits the items that `gateway` lacks. Returns false if that is impossible.
+    pub fn handle_receipt(
+        &mut self,
+        gateway: NodeId,
+        receipt: SessionReceipt,
+        transport: &mut Transport,
+        context: &mut NodeContext,
+    ) -> bool {
+        let Some(session) = self.sessions.get_mut(&gateway) else { return false };
+        let Some(messages) = session.channel.handle_receipt(receipt, context) else { return false };
+        messages.into_iter().for_each(|message| session.send_message(message, transport, context));
+        true
     }
 
     pub fn list_silent_gateways(&self, context: &NodeContext) -> Vec<NodeId> {
         let timeout_us = context.backoff.scale_duration(SESSION_TIMEOUT_US);
-        let is_silent =
-            |session: &Session| context.get_time_us() > session.received_at_us + timeout_us;
+        let is_silent = |session: &Session| session.channel.get_silence_us() > timeout_us;
         self.sessions
             .iter()
             .filter_map(|(&node, session)| is_silent(session).then_some(node))
@@ -121,10 +138,15 @@ impl SourceSessions {
         })
     }
 
-    /// Sends the items whose state is synced, and the keepalives.
+    /// Sends the items whose state is synced, the receipts and the keepalives.
     pub fn send_items(&mut self, transport: &mut Transport, context: &mut NodeContext) {
         let (now_us, synced_position) = (context.get_time_us(), context.log.get_synced_position());
         for session in self.sessions.values_mut() {
+            session.channel.advance_time(now_us);
+            if let Some(receipt) = session.channel.take_receipt(context) {
+                let content = WatchContent::CommandsReceipt(session.id, receipt);
+                transport.send_content(session.channel.path, content, context);
+            }
             if !session.open_items.is_empty() {
                 let position = context.log.get_appended_position();
                 if context.log.get_open_bytes() > 0 {
@@ -138,14 +160,10 @@ impl SourceSessions {
             {
                 items.extend(batch);
             }
-            if !items.is_empty() || now_us >= session.sent_at_us + KEEPALIVE_INTERVAL_US {
-                let content = WatchContent::Items {
-                    session: session.id,
-                    sequence: session.sent_count,
-                    items,
-                };
-                (session.sent_count, session.sent_at_us) = (session.sent_count + 1, now_us);
-                transport.send_content(session.path, content, context);
+            if !items.is_empty() || session.channel.needs_keepalive(now_us) {
+                let size = items.iter().map(|(_, item)| item.get_size()).sum();
+                let sequence = session.channel.record_message(&items, size, context);
+                session.send_message((sequence, items), transport, context);
             }
         }
     }
