@@ -105,11 +105,6 @@ impl Cursor {
                 return cursor;
             }
         }
-        // A watch starts before its idle ranges have advanced their horizons. A listing repeats no further value from an
-        // earlier position, and the later cursors replace this one within seconds.
-        if runs.iter().all(|(_, position)| position.needs_listing) {
-            cursor.runs = merge_runs(runs, u32::MAX);
-        }
         cursor
     }
 
@@ -235,18 +230,23 @@ mod tests {
 
     proptest! {
         #[test]
-        fn merged_position_is_never_later_and_at_most_32_s_earlier_once_a_key_is_listed(
+        fn merged_position_is_never_later_and_at_most_32_s_earlier(
             positions in prop::collection::vec((0..100_u32, any::<bool>()), 1..40)
         ) {
-            let max_lag_s = if positions.iter().all(|position| position.1) { 100 } else { 32 };
             let (runs, cursor) = create_cursor(positions);
             for (start, exact) in runs {
                 let (_, merged) = cursor.runs.iter().rfind(|run| run.0 <= start).unwrap();
-                prop_assert!((merged.since_s..=merged.since_s + max_lag_s).contains(&exact.since_s));
+                prop_assert!((merged.since_s..=merged.since_s + 32).contains(&exact.since_s));
                 prop_assert!(merged.needs_listing >= exact.needs_listing);
             }
             prop_assert_eq!(Cursor::decode(&cursor.encode(), cursor.scope), Ok(cursor));
         }
+    }
+
+    #[test]
+    fn first_cursor_keeps_the_positions_of_busy_ranges_between_idle_ones() {
+        let (runs, cursor) = create_cursor((0..8).map(|index| (1_000 * (index % 2), true)));
+        assert_eq!(cursor.runs, runs);
     }
 
     #[test]

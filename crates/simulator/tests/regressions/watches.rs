@@ -434,7 +434,8 @@ fn cursor_is_small_although_each_range_has_skipped_another_idle_time() {
         script_watcher([
             (340_000, Create("a/")),
             (340_000, Connect(NodeId(1))),
-            (340_400, Check(|keys| keys.get_key_count() == 8 && keys.get_cursor_size() < 30)),
+            (340_400, Check(|keys| keys.get_key_count() == 8)),
+            (341_000, Check(|keys| keys.get_cursor_size() < 30)),
             (352_000, Check(|keys| keys.get_cursor_size() < 30)),
             (352_000, Disconnect),
             (365_000, Connect(NodeId(2))),
