@@ -73,6 +73,19 @@ def test_session_prints_the_results_on_the_page(cluster: Cluster) -> None:
         assert keys == [(b"booking/BK-1",), (b"booking/BK-4",)]
 
 
+def test_feed_lists_again_after_its_cursor_has_expired(client: Client) -> None:
+    with closing(sqlite3.connect(":memory:")) as database:
+        with start_cluster("--nodes", "1") as old, Client(old.list_endpoints()) as old_client:
+            old_client.put("booking/lost", "1")
+            assert next(booking.follow_bookings(old_client, database)).key == b"booking/lost"
+        client.put("booking/new", "1")
+        query = "SELECT key FROM bookings"
+        for _ in booking.follow_bookings(client, database):
+            if database.execute(query).fetchall() == [(b"booking/new",)]:
+                break
+            client.put("booking/new", "1")
+
+
 def test_every_export_reconciles_while_customers_book(cluster: Cluster, client: Client) -> None:
     customer_count = 24
     for leg in ("A-B", "B-C"):
