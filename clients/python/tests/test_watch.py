@@ -86,6 +86,20 @@ def test_both_forms_resume_after_a_killed_and_a_paused_node_and_reject_a_foreign
         asyncio.run(check_watches(cluster, other))
 
 
+def test_watch_survives_an_emptied_node_during_an_outage() -> None:
+    with (
+        start_cluster("--nodes", "3") as cluster,
+        Client(cluster.list_endpoints(), timeout_s=5) as client,
+        client.watch("key") as watch,
+    ):
+        read_until_caught_up(watch)
+        for action, node in [("isolate", 2), ("kill", 3), ("wipe", 2), ("start", 2)]:
+            cluster.inject_fault(action, node)
+        # The running call fails within 8 s, and the later attempts then outlast `timeout_s`.
+        threading.Timer(20, watch.close).start()
+        assert all(not update.events for update in watch)
+
+
 def test_more_watches_than_one_connection_takes(cluster: Cluster, prefix: str) -> None:
     async def wait_for_update(client: AsyncClient, index: int) -> AsyncWatch:
         watch = client.watch(f"{prefix}{index}")

@@ -1,6 +1,7 @@
 //! A watch that resumes by itself, through any node.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -57,11 +58,12 @@ impl WatchConnections {
         }
     }
 
-    /// Starts a call at `address`, and waits for its first response.
+    /// Starts a call at `address`, and waits for its first response. Sets `is_admitted` if the node is of this cluster.
     async fn start_call(
         &self,
         address: &str,
         request: WatchRequest,
+        is_admitted: &AtomicBool,
     ) -> Result<(Call, WatchResponse), Error> {
         let connection = self.select_connection(address);
         let start = async {
@@ -71,6 +73,7 @@ impl WatchConnections {
             let mut stub = KeyValueClient::new(channel.await?.clone())
                 .max_decoding_message_size(MAX_RESPONSE_SIZE);
             let responses = stub.watch(request).await.map_err(convert_start_error)?.into_inner();
+            is_admitted.store(true, Ordering::Relaxed);
             let mut call =
                 Call { address: address.to_owned(), connection: connection.clone(), responses };
             let response = call.receive_response().await?;
@@ -183,10 +186,11 @@ impl Watch {
         endpoints.sort_by_key(|address| Some(address) == self.failed_address.as_ref());
         let options =
             ClientOptions { endpoints, ..ClientOptions::clone(&connections.connector.options) };
-        let foreign_error = Mutex::new(None);
+        let (foreign_error, is_admitted) = (Mutex::new(None), AtomicBool::new(false));
         let start_call = async |index: usize| {
-            let result =
-                connections.start_call(&options.endpoints[index], self.request.clone()).await;
+            let result = connections
+                .start_call(&options.endpoints[index], self.request.clone(), &is_admitted)
+                .await;
             result.inspect_err(|error| {
                 if is_foreign(error) {
                     *foreign_error.lock().expect("no holder of the lock panics") =
@@ -197,8 +201,14 @@ impl Watch {
         let result =
             call_with_failover(&options, 0, Instant::now() + options.timeout, &start_call).await;
         let foreign_error = foreign_error.into_inner().expect("no holder of the lock panics");
-        let (_, (call, response)) = result
-            .map_err(|error| foreign_error.filter(|_| error.is_retryable()).unwrap_or(error))?;
+        // One emptied node says nothing about a cluster whose other nodes answer.
+        let is_admitted = is_admitted.into_inner();
+        let (_, (call, response)) = result.map_err(|error| {
+            if is_admitted && is_foreign(&error) {
+                return Refusal::new(RefusalReason::Unavailable, "no node serves the watch").into();
+            }
+            foreign_error.filter(|_| error.is_retryable() && !is_admitted).unwrap_or(error)
+        })?;
         self.call = Some(call);
         Ok(response)
     }

@@ -93,6 +93,7 @@ class _Resumption:
         self._attempt_timeout_s = self.options.attempt_timeout_s
         self._deadline: float | None = None
         self._foreign_refusal: RefusedError | None = None
+        self._may_have_member = False
 
     def start_attempt(self) -> float:
         """Returns the timeout for the first response of a call to `address`."""
@@ -119,10 +120,16 @@ class _Resumption:
         if error is None:
             # The next endpoints are probably in the same region, which may be silent as a whole.
             random.shuffle(self._untried)
+            # A node of the cluster that has no majority takes seconds to say so.
+            self._may_have_member |= self._attempt_timeout_s < _MAX_ATTEMPT_TIMEOUT_S
             return RefusedError(RefusalReason.UNAVAILABLE, f"{self.address} gave no response")
         if isinstance(error, RefusedError):
             return error
-        return self.options.convert_error(self.address, error)
+        refusal = self.options.convert_error(self.address, error)
+        # A failed connection has no trailers.
+        if refusal.reason is not RefusalReason.UNINITIALIZED and error.trailing_metadata():
+            self._may_have_member = True
+        return refusal
 
     def record_failure(self, refusal: RefusedError) -> float:
         """Selects the next `address`, and returns the delay before its call.
@@ -139,7 +146,9 @@ class _Resumption:
             self.address = self._untried.pop(0)
             return 0
         # After a restore at the same addresses, no node would ever continue the watch.
-        if has_timed_out and (foreign_refusal := self._foreign_refusal):
+        foreign_refusal = None if self._may_have_member else self._foreign_refusal
+        self._foreign_refusal, self._may_have_member = None, False
+        if has_timed_out and foreign_refusal:
             self._reset_attempts()
             raise foreign_refusal
         self.address, *self._untried = self.options.addresses
