@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 /// The size of a connection's unsent responses above which large ones are discarded.
 const MAX_UNSENT_BYTES: usize = 32 << 20;
 /// What an open call counts for: its task, its headers and tonic's two buffers.
-const CALL_OVERHEAD: usize = 20 << 10;
+pub const CALL_OVERHEAD: usize = 20 << 10;
 
 /// What one operation of a transaction, or one leg of a hold, counts for beside its keys and values.
 pub const ELEMENT_OVERHEAD: usize = 512;

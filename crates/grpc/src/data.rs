@@ -16,6 +16,8 @@ use super::requests::{
 
 pub struct DataService {
     pub gate: Gate,
+    /// The overhead of the node's open watches.
+    pub watch_bytes: super::budget::Counter,
 }
 
 impl DataService {
@@ -169,7 +171,7 @@ impl KeyValue for DataService {
         &self,
         request: Request<proto::WatchRequest>,
     ) -> Result<Response<Self::WatchStream>, Status> {
-        Ok(Response::new(super::watch::start_watch(&self.gate, request).await?))
+        Ok(Response::new(super::watch::start_watch(&self.gate, &self.watch_bytes, request).await?))
     }
 
     type ExecuteStream = futures::stream::Empty<Result<proto::ResponseBatch, Status>>;

@@ -96,7 +96,10 @@ fn create_routes(gate: Gate) -> Routes {
             .register_encoded_file_descriptor_set(proto::FILE_DESCRIPTOR_SET)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let data = KeyValueServer::new(data::DataService { gate: gate.clone() });
+    let data = KeyValueServer::new(data::DataService {
+        gate: gate.clone(),
+        watch_bytes: Default::default(),
+    });
     let admin = AdminServer::new(admin::AdminService::new(gate));
     Routes::new(data.max_decoding_message_size(max_size))
         .add_service(admin.max_decoding_message_size(max_size))
@@ -161,6 +164,7 @@ async fn serve_call(
     }
     // Reflection is the other service that stops reading a stream while its client does not read.
     let window_size = if path.starts_with("/grpc.reflection.") { STREAM_WINDOW_SIZE } else { 0 };
+    let (is_watch, is_health_watch) = (path == watch::WATCH_PATH, path == health::WATCH_PATH);
     let call = CallMemory::new(budget.memory, window_size as usize)?;
     request.extensions_mut().insert(call.clone());
     let max_message_size = gate.context.limits.max_message_bytes;
@@ -170,9 +174,16 @@ async fn serve_call(
     });
     let Ok(mut response) = routes.call(request).await;
     protocol_checks::mark_unreached_call(response.headers_mut());
+    // A watch that has started counts in a budget of its own.
+    let (client, call) = (call.client.clone(), (!is_watch).then_some(call));
     let charge_frame = move |frame| {
-        call.record_response(0);
-        charge_frame(frame, &call.client)
+        match &call {
+            // Between its responses it waits for the node, which is no stall of the client.
+            Some(call) if is_health_watch => call.record_submission(),
+            Some(call) => call.record_response(0),
+            None => {}
+        }
+        charge_frame(frame, &client)
     };
     Ok(response.map(|body| Body::new(body.map_frame(charge_frame))))
 }

@@ -1,4 +1,7 @@
-//! The `Watch` call. It polls the node only when the client's stream has room for a response.
+//! The `Watch` call. It polls the node only when the client's stream has room for a response, and takes
+//! a large update only once the client buffers have room for it. Until then the changes wait in the node's bounded queues.
+
+use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -6,14 +9,23 @@ use epochkv_api::WatchTarget;
 use epochkv_client::proto::{WatchEvent, WatchRequest, WatchResponse, watch_request::Target};
 use epochkv_client::{Refusal, RefusalReason};
 use epochkv_consensus::KeyInterval;
+use epochkv_frontend::charged_body::compute_response_charge;
 use epochkv_node::{WatchError, WatchUpdate};
-use epochkv_runtime::{CORE_TIMEOUT, NodeWatch};
+use epochkv_runtime::{Awaited, CORE_TIMEOUT, Charge, ClientMemory, NodeWatch};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Status};
 
 use super::access::Gate;
+use super::budget::{CALL_OVERHEAD, CallMemory, Counter, Reservation};
+
+pub const WATCH_PATH: &str = "/epochkv.v1.KeyValue/Watch";
+/// The overhead of all watches may take this multiple of the buffer budget, which makes 65,536 watches by default.
+const WATCH_BUDGET_FACTOR: usize = 5;
+/// The size of the changes that a poll takes without a reservation. An idle watch thus holds no client buffers.
+const UNRESERVED_UPDATE_BYTES: usize = 2 << 10;
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub type WatchStream = BoxStream<'static, Result<WatchResponse, Status>>;
 
@@ -22,12 +34,20 @@ struct WatchCall {
     metadata: MetadataMap,
     keys: KeyInterval,
     watch: NodeWatch,
+    memory: ClientMemory,
+    /// See [`WatchUpdate::next_update_bytes`].
+    next_update_bytes: usize,
+    /// The cursor of the last update.
+    cursor: Option<bytes::Bytes>,
+    _overhead: Reservation,
 }
 
 pub async fn start_watch(
     gate: &Gate,
+    watch_bytes: &Counter,
     request: Request<WatchRequest>,
 ) -> Result<WatchStream, Refusal> {
+    let memory = CallMemory::from_request(&request).client;
     let (metadata, _, WatchRequest { target, cursor }) = request.into_parts();
     let grant = gate.admit_key_call(&metadata).await?;
     // The node keeps these bytes, which must not hold the buffer of the message.
@@ -47,8 +67,23 @@ pub async fn start_watch(
         cursor: (!cursor.is_empty()).then(|| cursor.into()),
         cluster_name: gate.context.cluster_name.to_string(),
     };
+    let max_bytes = WATCH_BUDGET_FACTOR * memory.get_budget_bytes();
+    let overhead = watch_bytes.reserve(CALL_OVERHEAD);
+    if watch_bytes.get_total() > max_bytes {
+        let message = format!("the node has its limit of {} watches", max_bytes / CALL_OVERHEAD);
+        return Err(Refusal::new(RefusalReason::Overloaded, message));
+    }
     let watch = NodeWatch::open(&gate.context.node, request);
-    let call = WatchCall { gate: gate.clone(), metadata, keys, watch };
+    let call = WatchCall {
+        gate: gate.clone(),
+        metadata,
+        keys,
+        watch,
+        memory,
+        next_update_bytes: 0,
+        cursor: None,
+        _overhead: overhead,
+    };
     let responses = futures::stream::try_unfold(call, async |mut call| {
         Ok(Some((call.wait_for_response().await?, call)))
     });
@@ -61,18 +96,37 @@ impl WatchCall {
         tokio::task::yield_now().await;
         loop {
             self.gate.check_serving()?;
+            // The charge of the response's frame replaces this one.
+            let Some(_reservation) = self.reserve_room() else {
+                tokio::time::sleep(ROOM_CHECK_INTERVAL).await;
+                continue;
+            };
             let timeout = epochkv_node::WATCH_HEARTBEAT_INTERVAL + CORE_TIMEOUT;
-            let poll = tokio::time::timeout(timeout, self.watch.poll_update());
+            let max_bytes = self.next_update_bytes.max(UNRESERVED_UPDATE_BYTES);
+            let poll = tokio::time::timeout(timeout, self.watch.poll_update(max_bytes));
             let Some(result) = self.gate.context.shutdown.run_until_cancelled(poll).await else {
                 continue;
             };
             let update = result.map_err(|_| Refusal::from_stall())?.map_err(convert_error)?;
             // A token can be revoked, or lose a prefix, during the call.
             self.gate.authenticate(&self.metadata)?.require_interval(&self.keys)?;
-            if let Some(response) = encode_update(&update) {
+            self.next_update_bytes = update.next_update_bytes;
+            let has_new_cursor =
+                std::mem::replace(&mut self.cursor, update.cursor.clone()) != update.cursor;
+            // An update that only announces the next one needs no response.
+            if (update.has_changes() || has_new_cursor || update.next_update_bytes == 0)
+                && let Some(response) = encode_update(&update)
+            {
                 return Ok(response);
             }
         }
+    }
+
+    /// Charges the next update, if there is room. A refusal makes the node close the connections that have stalled.
+    fn reserve_room(&self) -> Option<Charge> {
+        let size = self.next_update_bytes.saturating_sub(UNRESERVED_UPDATE_BYTES);
+        let size = compute_response_charge(size, &self.memory);
+        self.memory.request_room(size).then(|| self.memory.create_charge(size, Awaited::Node))
     }
 }
 

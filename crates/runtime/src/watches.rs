@@ -54,11 +54,11 @@ impl NodeWatch {
         watch
     }
 
-    /// Waits for the next result. After an error, or if the future is dropped, the watch must be dropped too.
-    pub async fn poll_update(&mut self) -> WatchResult {
+    /// Waits for the next result, with changes of up to `max_bytes`. After an error, or if the future is dropped, the watch must be dropped too.
+    pub async fn poll_update(&mut self, max_bytes: usize) -> WatchResult {
         let (sender, receiver) = oneshot::channel();
         self.node.get_watch_queue().polls.lock().insert(self.id, sender);
-        self.push_command(WatchCommand::Poll);
+        self.push_command(WatchCommand::Poll { max_bytes });
         receiver.await.expect("only the watch itself removes an unanswered poll")
     }
 

@@ -9,7 +9,7 @@ use epochkv_api::{NodeStatus, OperatorCommand};
 use epochkv_client::proto::key_value_client::KeyValueClient;
 use epochkv_client::proto::{WatchRequest, WatchResponse, watch_request::Target};
 use epochkv_client::{Client, ClientOptions, RefusalReason, Watch, WatchTarget};
-use epochkv_local_cluster::{ClusterController, ClusterOptions};
+use epochkv_local_cluster::{ClusterController, ClusterOptions, LocalCluster};
 use futures::future::try_join_all;
 use tokio::time::timeout;
 use tonic::Streaming;
@@ -183,6 +183,83 @@ async fn running_watch_fails_when_another_cluster_takes_the_address() {
     });
     let outcome: Result<(), epochkv_client::Error> = outcome.await.unwrap();
     assert_refused(outcome, RefusalReason::Uninitialized, "cluster");
+}
+
+#[tokio::test]
+async fn running_watch_survives_an_emptied_node_during_an_outage() {
+    let cluster = start_cluster(3).await;
+    let options =
+        ClientOptions { timeout: TIMEOUT / 20, ..cluster.get_client_options(None).unwrap() };
+    let mut watch =
+        Client::connect(options).await.unwrap().watch(WatchTarget::Key("key".into()), None);
+    wait_until_caught_up(&mut watch).await;
+    let [emptied, stopped] = [2, 3].map(|id| [epochkv_api::NodeId(id)]);
+    cluster.isolate_nodes(&emptied).await.unwrap();
+    cluster.kill_nodes(&stopped).await.unwrap();
+    cluster.wipe_nodes(&emptied).await.unwrap();
+    cluster.start_nodes(&emptied).await.unwrap();
+    let receive_updates = async {
+        loop {
+            watch.receive_update().await.unwrap();
+        }
+    };
+    // The first node ends the running call, and then admits further ones that outlast the client's timeout.
+    let wait_for_calls = async {
+        let count_calls = async || get_first_status(&cluster).await.counters["watch_opened"];
+        let start_count = count_calls().await;
+        wait_until("the watch has resumed", async || count_calls().await > start_count).await;
+        tokio::time::sleep(TIMEOUT / 10).await;
+    };
+    tokio::select! {
+        () = receive_updates => {}
+        () = wait_for_calls => {}
+    }
+}
+
+/// Starts a node whose client buffers have their smallest budget, 64 MiB.
+async fn start_small_node() -> (LocalCluster, Client) {
+    let overrides = vec![format!("max_data_bytes={}", 128 << 20)];
+    let cluster =
+        common::start_cluster_with(ClusterOptions { overrides, ..common::create_options(1) }).await;
+    let client = connect_client(&cluster, None).await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn reading_watcher_keeps_its_call_while_stalled_ones_fill_the_client_buffers() {
+    let (cluster, client) = start_small_node().await;
+    let address = &cluster.load_cluster_file().unwrap().nodes[0].grpc;
+    let (mut stalled_calls, mut expected) = (Vec::new(), Versions::new());
+    for index in 0..8 {
+        let key = Bytes::from(format!("key/{index}"));
+        expected.insert(key.clone(), client.put(key, vec![b'v'; 500_000]).await.unwrap().version);
+    }
+    for _ in 0..120 {
+        stalled_calls.push(start_call(address, "").await);
+    }
+    for _ in 0..3 {
+        read_until_equal(&mut start_call(address, "").await, &mut Versions::new(), &expected).await;
+    }
+}
+
+#[tokio::test]
+async fn idle_watches_take_no_client_buffers() {
+    let (cluster, client) = start_small_node().await;
+    // Their overhead exceeds the budget of the client buffers.
+    let mut calls = Vec::new();
+    for _ in 0..7 {
+        let stub = connect_stub(&cluster).await;
+        let start_watch = async |_| {
+            let request =
+                WatchRequest { target: Some(Target::Key("key".into())), cursor: String::new() };
+            stub.clone().watch(request).await.map(tonic::Response::into_inner)
+        };
+        calls.extend(try_join_all((0..500).map(start_watch)).await.unwrap());
+    }
+    let expected = Versions::from([("key".into(), client.put("key", "1").await.unwrap().version)]);
+    for call in &mut calls {
+        read_until_equal(call, &mut Versions::new(), &expected).await;
+    }
 }
 
 /// Returns `cursor`, which has one run, with `run_count` further ones and a matching checksum.

@@ -26,7 +26,10 @@ pub enum WatchCommand {
     /// Creates the watch, whose ID this boot has not used.
     Open(Box<WatchRequest>),
     /// Asks for one result, which follows within [`WATCH_HEARTBEAT_INTERVAL`]. An error ends the watch.
-    Poll,
+    Poll {
+        /// The limit on the size of the result's changes. See [`WatchUpdate::next_update_bytes`].
+        max_bytes: usize,
+    },
     /// Ends the watch. An open poll gets no result.
     Close,
 }
@@ -39,9 +42,16 @@ pub struct WatchUpdate {
     pub cursor: Option<Bytes>,
     /// Whether the updates so far have every state that the keys had at the start of the watch, or a later one.
     pub is_caught_up: bool,
+    /// The `max_bytes` with which the next poll takes the changes that still wait, or 0 if none do.
+    pub next_update_bytes: usize,
 }
 
 impl WatchUpdate {
+    /// Returns whether [`Self::iter_changes`] has any.
+    pub fn has_changes(&self) -> bool {
+        !self.chunks.is_empty()
+    }
+
     /// Iterates over the changes, each with the buffer that holds its key and value.
     pub fn iter_changes(&self) -> impl Iterator<Item = (KeyChange<'_>, &Bytes)> {
         self.chunks.iter().flat_map(|chunk| {

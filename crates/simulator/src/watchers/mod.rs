@@ -244,8 +244,10 @@ impl Simulation {
         if let Some(call) = &mut self.watchers.watchers[index].call
             && !std::mem::replace(&mut call.is_polling, true)
         {
-            let (machine_index, input) =
-                (call.machine_index, Input::Watch(call.watch_id, WatchCommand::Poll));
+            let (machine_index, input) = (
+                call.machine_index,
+                Input::Watch(call.watch_id, WatchCommand::Poll { max_bytes: usize::MAX }),
+            );
             self.push_input(machine_index, input);
         }
     }

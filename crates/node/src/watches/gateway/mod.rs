@@ -69,9 +69,9 @@ impl Gateway {
                 }
                 Err(error) => _ = self.errors.insert(id, error),
             },
-            WatchCommand::Poll => match self.watches.get_mut(&id) {
+            WatchCommand::Poll { max_bytes } => match self.watches.get_mut(&id) {
                 Some(watch) => {
-                    watch.is_polled = true;
+                    (watch.is_polled, watch.max_update_bytes) = (true, max_bytes);
                     set_timer(&mut self.timers, watch, 0);
                 }
                 None => self.results.extend(self.errors.remove(&id).map(|error| (id, Err(error)))),

@@ -63,6 +63,8 @@ struct PublishedCursor {
 pub(super) struct Watch {
     pub feed: FeedId,
     pub is_polled: bool,
+    /// The limit of the open poll.
+    pub max_update_bytes: usize,
     /// The time under which the gateway's timers have it.
     pub due_us: u64,
     target: WatchTarget,
@@ -143,6 +145,7 @@ impl Watch {
         Ok(Self {
             feed: FeedId { watch_id, generation: 0 },
             is_polled: false,
+            max_update_bytes: 0,
             due_us: u64::MAX,
             target: request.target,
             scope,
@@ -217,7 +220,12 @@ impl Watch {
     ) -> Result<Option<WatchUpdate>, WatchError> {
         let (now_us, mut chunks, mut size) = (context.get_time_us(), Vec::new(), 0);
         while size < UPDATE_SIZE
-            && let Some((source, item)) = self.queue.pop_front()
+            && let Some((source, item)) = self.queue.pop_front_if(|(_, item)| match item {
+                Some(FeedItem::Changes { changes, .. }) => {
+                    size + changes.len() <= self.max_update_bytes
+                }
+                _ => true,
+            })
         {
             size += item.as_ref().map_or(0, FeedItem::get_size);
             match item {
@@ -229,6 +237,9 @@ impl Watch {
         if self.next_attempt_us.is_some_and(|attempt_us| attempt_us <= now_us) {
             self.subscribe_to_sources(sessions, context)?;
         }
+        let next_update_bytes = self.queue.front().map_or(0, |(_, item)| {
+            item.as_ref().map_or(0, FeedItem::get_size).max(self.queue_bytes.min(UPDATE_SIZE))
+        });
         let has_new_stage = self.advance_stage();
         if !chunks.is_empty() {
             self.active_until_us = now_us + ACTIVE_DURATION_US;
@@ -253,12 +264,13 @@ impl Watch {
                 );
             }
         }
-        if !is_due && !has_new_cursor {
+        if !is_due && !has_new_cursor && next_update_bytes == 0 {
             return Ok(None);
         }
         self.next_heartbeat_us = now_us + HEARTBEAT_INTERVAL_US;
         let cursor = self.cursor.as_ref().map(|cursor| cursor.bytes.clone());
-        Ok(Some(WatchUpdate { chunks, cursor, is_caught_up: self.stage == Stage::CaughtUp }))
+        let is_caught_up = self.stage == Stage::CaughtUp;
+        Ok(Some(WatchUpdate { chunks, cursor, is_caught_up, next_update_bytes }))
     }
 
     fn advance_stage(&mut self) -> bool {
