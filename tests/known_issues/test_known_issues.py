@@ -26,7 +26,6 @@ TIMING_DEPENDENT_SCRIPTS = [
     "stress/switches_sustain_overload.py",
     "stress/overload_after_majority_returns.py",
     "core/generated_ids_copyset_clocks.py",
-    "core/unknown_write_has_expired_id.py",
     "core/fast_clocks_at_start_fill_node.py",
     "core/one_fast_clock_at_start_fills_node.py",
     "core/catch_up_fills_disk.py",

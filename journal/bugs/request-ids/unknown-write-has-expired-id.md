@@ -1,23 +1,20 @@
-# A starting node with a slow clock reports an unknown outcome with an expired ID
+# A starting node with a slow clock reported an unknown outcome with an expired ID
 
-**Open.** A remainder of [FB7](generated-ids-expired.md). Found by an independent test of the core, by a model.
+A remainder of [FB7](generated-ids-expired.md). Found by an independent test of the core, by a model.
 
 **Symptom.** One of three nodes is 300 s behind, and restarts during a partition of 2.5 s. A gRPC `Put` without an ID ends as unknown, and `resolve` answers *expired* for the returned ID. No data is lost, and nothing executes twice.
 
-**Cause, by reading.** Until a node has the cluster's time, `NodeHandle::get_request_id_time_ms` uses the machine's clock. With several open attempts, `replace_uncertain_expiry` answers *unknown* before `replace_clock_error` can refuse the write.
+**Cause.** Until a node has the cluster's time, its frontends generate IDs from the machine's clock. Once an attempt had left, a timeout or a second attempt made the outcome unknown.
 
-**Fix.** None. The frontends would have to refuse or delay a write without an ID until the node has the cluster's time.
+**Fix.** A write with such an ID waits before its first attempt, until the node has the cluster's time, or some peers' readings and none of them is over 30 s ahead. If the ID has lost half of its lifetime by then, the write is refused, and
+clients retry it with a new ID. Waiting only for the cluster's time would stop the writes of a node whose clock sources are mostly down, although their range has a majority. So if the first peers to report are as slow as the node, the case remains.
 
-**Failed attempts.** None was implemented. That fix changes the first writes after every start, in three frontend paths, which was too much for the last change of the release.
-A refusal instead of *unknown* would be wrong, because another open attempt may have executed.
-
-**Cost.** None.
-
-**Test.** `tests/known_issues/core/unknown_write_has_expired_id.py`, an expected failure.
+**Cost.** The first writes after a start wait for a peer's gossip. Without any peer they are refused after the request timeout.
 
 ## Record
 
 - Class: C
-- State: Open at 0.3.0
-- Test: `core/unknown_write_has_expired_id.py`
+- State: Fixed, unless the first peers to report have the same slow clock
+- Test: `id_from_the_slow_clock_of_a_starting_node_gets_no_unknown_outcome`
+- Cost of the fix: The first writes after a start wait for a peer's gossip
 - ID in the customer's list: FB7

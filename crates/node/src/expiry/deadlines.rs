@@ -2,6 +2,9 @@
 //!
 //! A request waits while the node lacks the time. The replicas repair a deadline from the old time of a suspended machine,
 //! but cannot repair a reply. So a request whose answer depends on the time also waits for readings from after its arrival.
+//!
+//! A write whose ID has the time of a starting machine waits here too. If that ID had expired, an unknown outcome could
+//! never be resolved, so the write is refused before its first attempt.
 
 use std::collections::VecDeque;
 
@@ -9,6 +12,7 @@ use epochkv_consensus::Release;
 use epochkv_kv::{HoldAction, Operation, TimeBounds};
 
 use crate::context::NodeContext;
+use crate::requests::{check_local_id_time, find_local_id_time_ms};
 use crate::{ClusterVersion, Refusal, Request, Response};
 
 const MAX_WAIT_US: u64 = 1_500_000;
@@ -29,8 +33,10 @@ pub(crate) struct ClientRequest {
 struct WaitingRequest {
     call: ClientRequest,
     arrived_at_us: u64,
-    /// Whether the answer depends on the time.
-    needs_new_readings: bool,
+    /// Whether the answer depends on the time, or `None` if the request has no deadline.
+    needs_new_readings: Option<bool>,
+    /// See [`find_local_id_time_ms`].
+    local_id_time_ms: Option<u64>,
 }
 
 /// The requests that wait for the time of deadlines, in the order of their arrival.
@@ -103,10 +109,30 @@ impl WaitingRequest {
         WAITING_REQUEST_BYTES + self.call.request.get_size()
     }
 
-    fn has_time(&self, context: &NodeContext) -> bool {
-        let is_confirmed = !self.needs_new_readings
-            || context.deadline_clock.is_confirmed_since(self.arrived_at_us);
-        is_confirmed && get_time_bounds(context) != Err(Refusal::Unavailable)
+    /// Returns whether the request starts or is refused, or `None` while it waits.
+    fn decide_start(&self, context: &mut NodeContext) -> Option<bool> {
+        let waited_us = context.get_time_us() - self.arrived_at_us;
+        match self
+            .local_id_time_ms
+            .map_or(Some(true), |time_ms| check_local_id_time(time_ms, context))
+        {
+            Some(true) => {}
+            Some(false) => {
+                context.count_event("local_time_refused");
+                return Some(false);
+            }
+            None => {
+                return (waited_us >= context.get_settings().request_timeout_ms * 1000)
+                    .then_some(false);
+            }
+        }
+        let has_time = self.needs_new_readings.is_none_or(|needs_new_readings| {
+            (!needs_new_readings || context.deadline_clock.is_confirmed_since(self.arrived_at_us))
+                && get_time_bounds(context) != Err(Refusal::Unavailable)
+        });
+        // Clocks that disagree must not prevent a backup.
+        (has_time || waited_us >= MAX_WAIT_US)
+            .then_some(has_time || matches!(self.call.request, Request::Copy(_)))
     }
 }
 
@@ -122,20 +148,27 @@ impl WaitingRequests {
         mut call: ClientRequest,
         context: &mut NodeContext,
     ) -> Option<ClientRequest> {
-        let Some(depends_on_time) = find_time_dependence(&mut call.request, context) else {
+        let depends_on_time = find_time_dependence(&mut call.request, context);
+        let local_id_time_ms = find_local_id_time_ms(&call.request, context);
+        if depends_on_time.is_none() && local_id_time_ms.is_none() {
             return Some(call);
-        };
-        let arrived_at_us = context.get_time_us();
-        context.deadline_clock.request_time(arrived_at_us);
-        // An earlier version has no probes, and gossip would take over a second.
-        let needs_new_readings =
-            depends_on_time && context.get_cluster_version() >= ClusterVersion::V6;
-        let waiting = WaitingRequest { call, arrived_at_us, needs_new_readings };
-        if waiting.has_time(context) {
-            return Some(waiting.call);
         }
-        if self.memory_bytes >= MAX_WAITING_BYTES {
-            refuse_request(&waiting.call, Refusal::Overloaded, context);
+        let arrived_at_us = context.get_time_us();
+        if depends_on_time.is_some() {
+            context.deadline_clock.request_time(arrived_at_us);
+        }
+        // An earlier version has no probes, and gossip would take over a second.
+        let supports_probes = context.get_cluster_version() >= ClusterVersion::V6;
+        let needs_new_readings =
+            depends_on_time.map(|depends_on_time| depends_on_time && supports_probes);
+        let waiting = WaitingRequest { call, arrived_at_us, needs_new_readings, local_id_time_ms };
+        let refusal = match waiting.decide_start(context) {
+            Some(true) => return Some(waiting.call),
+            Some(false) => Some(Refusal::Unavailable),
+            None => (self.memory_bytes >= MAX_WAITING_BYTES).then_some(Refusal::Overloaded),
+        };
+        if let Some(refusal) = refusal {
+            refuse_request(&waiting.call, refusal, context);
             return None;
         }
         context.count_event("request_awaits_time");
@@ -147,13 +180,13 @@ impl WaitingRequests {
 
     /// Runs at each flush. Returns the requests that can start, and refuses those that have waited for too long.
     pub fn take_ready_requests(&mut self, context: &mut NodeContext) -> Vec<ClientRequest> {
-        let (mut ready, now_us) = (Vec::new(), context.get_time_us());
-        while let Some(waiting) = self.requests.pop_front_if(|waiting| {
-            waiting.has_time(context) || now_us >= waiting.arrived_at_us + MAX_WAIT_US
-        }) {
+        let mut ready = Vec::new();
+        while let Some(starts) =
+            self.requests.front().and_then(|waiting| waiting.decide_start(context))
+            && let Some(waiting) = self.requests.pop_front()
+        {
             self.memory_bytes -= waiting.get_memory_bytes();
-            // Clocks that disagree must not prevent a backup.
-            match waiting.has_time(context) || matches!(waiting.call.request, Request::Copy(_)) {
+            match starts {
                 true => ready.push(waiting.call),
                 false => refuse_request(&waiting.call, Refusal::Unavailable, context),
             }

@@ -20,7 +20,7 @@ use crate::{Channel, ClusterVersion, FrameError, JobResult, Node, Request, Respo
 
 impl Node {
     /// Takes a request. Exactly one response with `call_id` follows, within the request timeout after any wait for
-    /// the time of deadlines.
+    /// the cluster's time.
     pub fn handle_request(&mut self, call_id: u64, request: Request) {
         self.handle_client_request(0, false, call_id, request);
     }

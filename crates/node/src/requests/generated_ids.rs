@@ -12,6 +12,8 @@ use crate::{Refusal, Request, Response};
 const MAX_SUBMISSION_DELAY_US: u64 = 1_000_000;
 /// How far the time of such an ID can be from its clock's time at the request's arrival.
 const MAX_ID_AGE_S: u64 = 2;
+/// An ID that is further ahead is invalid, which clients would not retry.
+const MAX_ID_LEAD_MS: u64 = 3_600_000;
 
 fn is_expired(response: &Response) -> bool {
     match response {
@@ -19,6 +21,41 @@ fn is_expired(response: &Response) -> bool {
         _ => (response.get_write_results().last())
             .is_some_and(|result| result.status == WriteStatus::IdExpired),
     }
+}
+
+/// Returns the Unix time of the ID of a client's `request`, if a frontend may have taken it from this machine's clock
+/// because the node lacked the cluster's time.
+#[inline]
+pub(crate) fn find_local_id_time_ms(request: &Request, context: &NodeContext) -> Option<u64> {
+    let submitted_at_us = context.get_time_us().saturating_sub(MAX_SUBMISSION_DELAY_US);
+    if context.get_wall_clock().had_cluster_time(submitted_at_us) {
+        return None;
+    }
+    let request_id = match request {
+        Request::Hold(hold, _) => &hold.request_id,
+        Request::Batch(batch) => &batch.steps.last()?.request_id,
+        request => request.find_request_id()?,
+    };
+    let (time_ms, _) = find_embedded_time(request_id)?;
+    let is_generated = get_request_expiry_s(request_id).map(u64::from)
+        == Some(time_ms / 1000 + u64::from(GENERATED_LIFETIME_S));
+    let is_local = time_ms.abs_diff(context.get_wall_ms()) <= MAX_ID_AGE_S * 1000;
+    (is_generated && is_local && context.get_metadata().cluster_id.is_some()).then_some(time_ms)
+}
+
+/// Returns whether a new ID of `time_ms` is valid by the other clocks, with half of its lifetime left, or `None` while that is unknown.
+pub(crate) fn check_local_id_time(time_ms: u64, context: &NodeContext) -> Option<bool> {
+    let now_us = context.get_time_us();
+    let max_age_ms = u64::from(GENERATED_LIFETIME_S) * 1000 / 2;
+    let usable_ms = time_ms.saturating_sub(MAX_ID_LEAD_MS)..=time_ms + max_age_ms;
+    let is_usable = |other_ms: u64| usable_ms.contains(&other_ms);
+    if let Some(cluster_ms) = context.get_wall_clock().get_request_id_time_ms(now_us) {
+        return Some(is_usable(cluster_ms));
+    }
+    // Stopped nodes can leave this one without the cluster's time, although the key's range has a majority.
+    let offsets_ms =
+        context.links.iter_peers().filter_map(|(_, peer)| peer.find_wall_offset_ms(now_us));
+    is_usable((now_us / 1000).saturating_add_signed(offsets_ms.max()?)).then_some(true)
 }
 
 impl PendingRequest {

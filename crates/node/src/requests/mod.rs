@@ -20,6 +20,7 @@ use epochkv_kv::Reservation;
 use smallvec::SmallVec;
 
 use self::configuration_entries::ConfigurationEntries;
+pub(crate) use self::generated_ids::{check_local_id_time, find_local_id_time_ms};
 use self::pending::PendingTable;
 use self::redirecting_peers::RedirectingPeers;
 pub(crate) use self::routing::get_attempt_timeout_us;

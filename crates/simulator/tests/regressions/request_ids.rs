@@ -119,6 +119,30 @@ fn id_from_the_slow_clock_of_a_starting_node_is_not_answered_as_expired() {
     assert_eq!(counters.get_count("local_time_refused"), 1);
 }
 
+/// The partition outlasts the request's timeout, or ends after several attempts would have been queued.
+#[test]
+fn id_from_the_slow_clock_of_a_starting_node_gets_no_unknown_outcome() {
+    const OFFSET_MS: i64 = -300_000;
+    for partition_ms in [2_500, 8_000] {
+        let time_ms = (START_WALL_MS + 5_200).saturating_add_signed(OFFSET_MS);
+        let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+        let request_id = format_request_id(time_ms, 1);
+        let request =
+            Request::Write(Command { key: "key-00/removed".into(), request_id, operation });
+        let is_refused = |response: &epochkv_node::Response| {
+            matches!(response, epochkv_node::Response::Refused(_))
+        };
+        let script = [
+            create_script(1_000, Action::SetWallOffset(NodeId(1), OFFSET_MS)),
+            inject_fault(5_000, &[1], NodeFault::Kill, 100),
+            cut_links(5_000, &[2, 3, 4, 5], &[1], partition_ms),
+            create_script(5_200, Action::CheckResponse(NodeId(1), request, is_refused)),
+            send_reads(14_000..14_001, 1),
+        ];
+        run_passing_scenario(create_idle_scenario(LEADER, &script));
+    }
+}
+
 /// The ID has expired 10 s ago, and the range's expiry time has not reached it.
 #[test]
 fn node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority() {
