@@ -166,3 +166,21 @@ async fn release_that_would_overflow_a_counter_fails_and_keeps_the_hold() {
     let expected = ["closed".into(), i64::MAX.to_string().into(), "10".into()].map(Some);
     assert_eq!(Vec::from_iter(values), [&[None], &expected[..]].concat());
 }
+
+/// An expected failure: a release also stores its request ID on each counter.
+#[tokio::test]
+#[should_panic(expected = "the ID collides on the counter")]
+async fn two_holds_on_one_counter_are_released_with_one_request_id() {
+    let cluster = crate::common::start_cluster(1).await;
+    let client = crate::common::connect_client(&cluster, None).await;
+    client.put("leg", "10").await.unwrap();
+    let mut statuses = Vec::new();
+    for key in ["hold/a", "hold/b"] {
+        let ttl = std::time::Duration::from_secs(600);
+        client.create_hold(key, key, [("leg", 1)], ttl).await.unwrap();
+        statuses
+            .push(client.release_hold(key, key).with_request_id("cancel").await.unwrap().status);
+    }
+    assert_eq!(statuses[0], WriteStatus::Applied);
+    assert_eq!(statuses[1], WriteStatus::Applied, "the ID collides on the counter");
+}
