@@ -16,16 +16,21 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A removed ID executed again after a restore by an earlier release](backups/restore-by-earlier-release.md) | Upgrade step |
 | A | [A removed ID executed again after a restore into a target with slow clocks](backups/restore-cutoff-from-slow-target.md) | Fixed |
 | A | [A restore did not check the target's cluster version](backups/restore-into-earlier-version.md) | Fixed |
+| A | [A series removes old chains before the new one is durable](backups/series-directory-not-synced.md) | Fixed |
 | A | [A wrong clock of the command line set a restore's cutoff](backups/restore-cutoff-from-wrong-command-line.md) | Fixed |
+| A | [An interrupted restore looks healthy, and is backed up](backups/interrupted-restore-is-healthy.md) | Fixed |
 | A | [Backups lacked the expired request IDs, and depended on the source's clocks](backups/backup-expired-ids.md) | Partly fixed at 0.3.0 |
 | A | [In dependency order, a range's backup was a state that never existed](backups/backup-not-one-point.md) | Fixed |
 | A | [In timestamp order, a range's backup was a state that never existed](backups/backup-in-timestamp-order.md) | Fixed |
+| A | [The timer of a copy extends and removes the original's chains](backups/copy-takes-over-series.md) | Fixed |
+| A | [The undo procedure deletes a good key, or stops](backups/undo-deletes-another-key.md) | Fixed |
 | A | [Two backups into one directory destroyed each other](backups/concurrent-backups.md) | Fixed |
 | A | [`restore` exited with 0 although the target had answered a removed ID](backups/restore-ignored-removed-ids.md) | Fixed |
 | A | [`restore` exited with 0 without a key](backups/restore-omits-keys.md) | Fixed |
 | B | [A backup failed at its end if its only endpoint had died](backups/backup-endpoint-dies.md) | Fixed |
 | B | [A removed ID got `TRYAGAIN` after the restore of a salvage](backups/restore-returned-before-cutoff.md) | Partly fixed at 0.3.0 |
 | B | [A restore filled one copyset of a cluster that had room](backups/restore-fills-one-copyset.md) | Partly fixed at 0.3.0 |
+| B | [A restore over a slow link fails, and uses up its target](backups/restore-fails-on-slow-link.md) | Fixed |
 | B | [At a round trip of 400 ms, a backup in dependency order failed](backups/backup-fails-in-dependency-order.md) | Fixed |
 | C | [A deleted key of the target made the restore of an old backup refuse](backups/restore-refused-deleted-keys.md) | Fixed |
 
@@ -33,9 +38,11 @@ A state "at 0.3.0" has not been updated since that release;
 
 | Class | Bug | State |
 |---|---|---|
+| A | [A Python batch replaced an ID after an unknown outcome](clients/python-batch-renews-unknown-id.md) | Fixed |
 | A | [A Redis library reported a refusal for a write that was applied](clients/refusal-of-resent-write.md) | Fixed; the rest is in the fault model |
 | A | [A resent write without a request ID applies again](clients/resent-write-without-id.md) | In the fault model |
 | A | [After `fork()`, the Python client returned another process's response](clients/python-fork-swaps-responses.md) | Fixed |
+| A | [The Python client failed valid requests as invalid](clients/python-valid-requests-called-invalid.md) | Fixed |
 | B | [A Python client that was created before `fork()` hung or failed in the child](clients/python-unused-client-after-fork.md) | Fixed |
 | B | [A child's new Python client crashed its parent, and an inherited scan hung](clients/python-fork-crashes-parent.md) | Fixed |
 | B | [A large directory locked out the Rust client and the command line](clients/directory-too-large.md) | Partly fixed at 0.3.0 |
@@ -46,11 +53,14 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Scans and large values never finished on a slow link](clients/slow-client-link.md) | Partly fixed at 0.3.0 |
 | B | [The Python client failed once the main thread had returned](clients/python-worker-thread.md) | Fixed |
 | B | [The Rust client panicked with a huge timeout](clients/extreme-client-durations.md) | Fixed |
+| B | [With TLS, each Python watch opened a connection](clients/python-tls-watch-connections.md) | Fixed |
 | B | [With tokens, an endpoint of another cluster failed every request](clients/foreign-endpoint-token.md) | Fixed |
+| C | [A Python client with a prefix token never returned to its first endpoint](clients/python-prefix-token-never-returns.md) | Fixed |
 | C | [A Python process aborts if its first call has under four free file descriptors](clients/python-first-call-aborts-at-descriptor-limit.md) | Open at 0.3.0 |
 | C | [A float lifetime made permanent request IDs](clients/python-float-lifetime.md) | Fixed |
 | C | [A refusal blamed a missing majority although the range had one](clients/unavailable-message.md) | Fixed |
 | C | [A signal during a write lost its generated request ID](clients/signal-loses-request-id.md) | Fixed |
+| C | [A sold-out result was true in a Python condition](clients/python-failed-result-is-true.md) | Fixed |
 | C | [An interrupt after a Python write's response lost its request ID](clients/python-interrupt-after-reply-loses-id.md) | Fixed |
 | C | [Python's `close()` in a signal handler deadlocked during the first call](clients/python-close-in-handler-deadlocks.md) | Fixed |
 | C | [Python's `load_endpoints` omits the file's `cluster_id`](clients/python-stale-cluster-file.md) | Fixed |
@@ -97,17 +107,35 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A node that returns far behind exceeds its data limit](disk-and-memory/returning-node-exceeds-limit.md) | Open at 0.3.0 |
 | B | [A node with a full disk accepted moving replicas](disk-and-memory/moves-fill-full-disk.md) | Fixed |
 | B | [A repair or a drain waited for a full disk, although another node had room](disk-and-memory/full-disk-blocks-repair.md) | Fixed |
+| B | [Deletes on full disks stopped a majority](disk-and-memory/deletes-exhaust-full-disk.md) | Fixed after 0.4.0 |
 | B | [Retries of removed IDs exhausted a full node's reserve permanently](disk-and-memory/retries-exhausted-reserve.md) | Fixed |
 | B | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](disk-and-memory/snapshots-without-disk-space.md) | Partly fixed at 0.3.0 |
 | B | [Splits kept a second copy of all data on disk](disk-and-memory/splits-exhaust-disk.md) | Fixed |
-| B | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](disk-and-memory/empty-deltas-on-full-disk.md) | Open at 0.3.0 |
+| B | [The log grew without bound while a snapshot could not be written](disk-and-memory/log-grows-while-snapshots-fail.md) | Fixed after 0.4.0 |
+| B | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](disk-and-memory/empty-deltas-on-full-disk.md) | Partly fixed after 0.4.0 |
 | C | [A full node refused the default add on an existing counter](disk-and-memory/full-node-refuses-counter-adds.md) | Fixed |
 | C | [The default `max_data_bytes` ignored `memory.high`](disk-and-memory/memory-high-ignored.md) | Fixed |
+
+## expiry
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A burst of deadlines expired a key early](expiry/burst-drops-measurement.md) | Fixed |
+| A | [A restored key expired early after a suspension](expiry/restored-deadline-early.md) | Fixed |
+| A | [An overdue key blocked a rate limiter](expiry/overdue-key-blocks-rate-limiter.md) | Fixed |
+| A | [Deadlines were late after a pause, and `GT` and `LT` replied the opposite](expiry/deadline-late-after-pause.md) | Fixed |
+| A | [One region's clocks decided on deadlines](expiry/wrong-region-sets-deadlines.md) | Fixed |
+| A | [Three fast clocks of ten expired keys early](expiry/copyset-clocks-expire-keys-early.md) | Fixed |
+| A | [`PTTL` was too high](expiry/remaining-time-extends-deadline.md) | Fixed |
+| B | [A restart extended a duration in later copies](expiry/restart-extends-copied-duration.md) | Partly fixed |
+| B | [A restarted node refused deadlines without the configuration log](expiry/restarted-node-refuses-deadlines.md) | Fixed |
+| B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
 
 ## import-export
 
 | Class | Bug | State |
 |---|---|---|
+| A | [A late import skips keys with a deadline](import-export/late-import-keeps-deadlines.md) | Fixed |
 | A | [A rerun of an import did not find its checkpoint](import-export/import-checkpoint-not-found.md) | Fixed |
 | A | [A resumed import omitted its first records after a return to older copies](import-export/import-resumes-after-rollback.md) | Fixed; the rest is in the fault model |
 | A | [A resumed import undid deletes and writes](import-export/import-resume-repeats-writes.md) | Fixed |
@@ -119,12 +147,14 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [An import into the original resumed the checkpoint of its copy](import-export/copy-import-resumes-other-cluster.md) | Partly fixed at 0.3.0 |
 | A | [An import that resumed after its request ID had expired wrote records twice](import-export/import-late-resume-writes-twice.md) | Fixed |
 | A | [An import that resumed from a checkpoint of 0.2.0 undid deletes](import-export/import-resumes-old-checkpoint.md) | Upgrade step |
+| A | [The rerun of an import in a restored cluster undoes writes](import-export/import-restarts-after-restore.md) | Fixed |
 | B | [An import filled one node, because its split ignored its request records](import-export/import-split-ignores-request-records.md) | Fixed |
 | C | [A late resumed import treats keys that never had a value as uncertain](import-export/resumed-import-version-floor.md) | Open at 0.3.0 |
 | C | [A write that could not connect printed no JSON](import-export/json-missing-after-refusal.md) | Fixed |
 | C | [An import failed when its only endpoint stopped](import-export/import-reconnects-per-block.md) | Fixed |
 | C | [An import that resumed a checkpoint of 0.2.0 understated its uncertain records](import-export/old-checkpoint-understates-uncertain-records.md) | Partly fixed at 0.3.0 |
 | C | [Repeated imports of the same keys add nearly empty ranges](import-export/repeated-import-adds-ranges.md) | Open at 0.3.0 |
+| C | [Two ordinary CSV files were imported with a wrong key or value](import-export/csv-mark-and-shifted-row.md) | Fixed |
 
 ## network
 
@@ -142,6 +172,7 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | A | [The command line and the Python client misreported outcomes](operations/command-line-outcomes.md) | Fixed |
 | A | [The voyage example leaked capacity, and recreated a deleted leg](operations/voyage-recovery.md) | Fixed |
+| A | [`can-stop` approved the only holder of a range](operations/can-stop-approves-only-holder.md) | Fixed |
 | B | [A blocked standard error stopped the node](operations/blocked-standard-error.md) | Fixed |
 | B | [A short last row of the overlay had a single relay](operations/short-overlay-row.md) | Fixed |
 | C | [A lost disk, refused connections and a read-only directory were not reported](operations/unreported-disk-and-connections.md) | Fixed |
@@ -153,6 +184,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [The dashboard kept old credentials](operations/dashboard-stale-credentials.md) | Fixed |
 | C | [The status said "refuses writes" for a full node that had no key range](operations/status-of-full-node-without-ranges.md) | Fixed |
 | C | [`dev` was silent for 60 s while a range waited for the operator](operations/dev-waits-silently.md) | Fixed |
+| C | [`node --check` as root passed a key that the node could not read](operations/check-as-root-misses-unreadable-key.md) | Fixed |
 
 ## overload
 
@@ -203,16 +235,34 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A healthy node made redis-py send a pipeline 11 times](redis/redis-backpressure-resend.md) | Fixed |
 | A | [A node's exit truncated the errors of a Redis pipeline](redis/redis-exit-truncates-errors.md) | In the fault model |
 | A | [A pipelined command ran behind a failed one on its key](redis/redis-pipeline-order.md) | Promise changed |
+| A | [A resolve gave a token the values of keys outside its prefixes](redis/resolve-returns-script-reply.md) | Fixed |
+| A | [A resolve reported an encoded deadline as the key's value](redis/resolve-returns-encoded-deadline.md) | Fixed for records of cluster version 6 |
+| A | [A script passed negative zero to a command as `-0`](redis/script-number-arguments.md) | Fixed |
+| A | [A script stopped at an omitted library function, and its earlier writes stayed](redis/script-omission-applies-half.md) | Fixed |
 | A | [A script that had written was answered with `UNAVAILABLE`](redis/script-write-reported-as-unavailable.md) | Fixed |
 | A | [A script's write was lost when a later script of its round undid it](redis/script-write-undone-in-its-round.md) | Fixed |
 | A | [A shutdown reversed two pipelined writes of one key](redis/redis-shutdown-order.md) | Fixed |
 | A | [Commands behind a refused `SELECT` overwrote database 0](redis/redis-select-ignored.md) | Fixed |
 | A | [Other connections' waiting replies made redis-py resend a small pipeline](redis/redis-waiting-replies-exhaust-buffers.md) | Fixed |
 | A | [Small replies made a node close Redis connections that were reading](redis/redis-small-replies-evict.md) | Fixed |
+| A | [The retry of an applied script got `ERR`](redis/script-retry-gets-size-error.md) | Fixed |
+| A | [With no fault, go-redis applied a long pipeline's writes up to four times](redis/go-redis-resends-long-pipeline.md) | Partly fixed |
+| A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed for tokens |
+| A | [`EXEC` applied half of a transaction that had a time above 2^52 ms](redis/multi-incompatible-command-applies-half.md) | Fixed |
 | A | [`INCRBY` reported a success that had not happened](redis/incrby-false-success.md) | Fixed |
+| A | [`RESOLVE` said `applied` for a script without effect](redis/resolve-confirms-script-without-effect.md) | Fixed for records of cluster version 6 |
+| A | [`table.insert` with a fractional index lost an element](redis/script-replaced-functions.md) | Fixed |
 | B | [A Redis connection kept its largest input buffer](redis/redis-input-buffer.md) | Fixed |
 | B | [A large Redis pipeline deadlocked](redis/redis-pipeline-deadlock.md) | Fixed |
+| B | [A token with the role `read` stalled other clients' scripts](redis/script-exceeds-cpu-limit.md) | Fixed |
+| B | [Each conflict of a script stored a copy of its keys' values](redis/script-conflicts-fill-cluster.md) | Fixed |
 | B | [One `SCAN MATCH` blocked a node for seconds](redis/redis-match-blocks-node.md) | Fixed |
+| B | [The outcome of a script with many conflicts could never be learned](redis/script-chain-outlasts-timeout.md) | Fixed |
+| C | [A connection with many unknown transactions cancelled their IDs](redis/client-ids-cancelled-in-background.md) | Fixed |
+| C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Open |
+| C | [A script's limit of written values counted other scripts](redis/script-limit-counts-its-round.md) | Fixed |
+| C | [A script's own error `UNAVAILABLE` failed the connection's later commands](redis/script-error-fails-later-commands.md) | Fixed |
+| C | [The immediate retry of a script cancelled its own ID](redis/script-retry-cancels-itself.md) | Fixed |
 
 ## request-ids
 
@@ -256,13 +306,15 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A node that has just started leaves a future ID to a peer with a fast clock](request-ids/future-id-forwarded-to-fast-clock.md) | Open at 0.3.0 |
 | C | [A past `fast_clocks_from_s` used up the repair of a range](request-ids/past-time-used-up-repair.md) | Fixed |
 | C | [A removal missed old IDs after `cluster init` under fast clocks](request-ids/removal-after-future-init.md) | Partly fixed at 0.3.0 |
-| C | [A starting node with a slow clock reports an unknown outcome with an expired ID](request-ids/unknown-write-has-expired-id.md) | Open at 0.3.0 |
+| C | [A starting node with a slow clock reported an unknown outcome with an expired ID](request-ids/unknown-write-has-expired-id.md) | Fixed, unless the first peers to report have the same slow clock |
+| C | [`request-id remove` skipped the IDs of recent transactions](request-ids/removal-skips-queued-ids.md) | Fixed |
 
 ## rollbacks
 
 | Class | Bug | State |
 |---|---|---|
 | A | [A confirmed copy and its original were both trusted](rollbacks/moved-directory-confirmed.md) | Partly fixed at 0.3.0 |
+| A | [A cursor from a discarded history resumes without an error](rollbacks/cursor-of-discarded-history.md) | Fixed |
 | A | [A link reset erased the evidence of a rollback](rollbacks/rollback-report-sent-once.md) | Fixed |
 | A | [A long history of restarts hid a foreign boot](rollbacks/foreign-boot-after-many-restarts.md) | Fixed |
 | A | [A node overwrote the snapshots of a volume that was mounted after its start](rollbacks/late-mount.md) | Fixed |
@@ -274,6 +326,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A late report about a replaced disk stalls an intact majority](rollbacks/late-report-of-replaced-disk.md) | Open at 0.3.0 |
 | B | [A second reboot on an older copy made the right volume unusable](rollbacks/second-reboot-on-older-copy.md) | Partly fixed at 0.3.0 |
 | B | [A survivor with a new address could not be confirmed](rollbacks/moved-node-blocks-confirmation.md) | Fixed |
+| B | [A true answer to `confirm-disks` rejected a current disk for good](rollbacks/earlier-restore-rejects-current-disk.md) | Fixed |
 | B | [After a downgrade, a rebuilt log counted as damaged](rollbacks/stale-synced-position.md) | Partly fixed at 0.3.0 |
 | B | [The marker of another continuation made an intact directory unusable](rollbacks/marker-of-another-continuation.md) | Partly fixed at 0.3.0 |
 | B | [The return of a whole cluster to older copies named no condition on the copies](rollbacks/return-to-staggered-copies.md) | Open, outside the fault model at 0.3.0 |
@@ -290,12 +343,14 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A salvage dropped skipped writes that an intact directory had](salvage/salvage-skipped-writes.md) | Partly fixed at 0.3.0 |
 | A | [A salvage dropped skipped writes whose request records had expired](salvage/salvage-expired-record.md) | Fixed |
 | A | [A salvage evaluated version conditions without the version floor](salvage/salvage-lost-version-floor.md) | Fixed |
+| A | [A salvage of disk snapshots restores partial transactions](salvage/salvage-splits-transactions.md) | Fixed |
 | A | [A salvage replaced an acknowledged write by uncommitted attempts](salvage/salvage-uncommitted-attempt.md) | Fixed |
 | A | [A skipped write that had failed made a salvage drop a later one](salvage/salvage-inflated-version.md) | Fixed |
 | A | [A stale image or a later remnant replaced the last copy of a write](salvage/remnants-replaced.md) | Fixed |
 | A | [After a salvage, the request IDs of missing keys counted as unused](salvage/salvage-missing-keys-ids.md) | Fixed |
 | A | [After the salvage of a damaged snapshot, an applied request ID executed again](salvage/salvage-lost-request-records.md) | Partly fixed at 0.3.0 |
 | A | [An incomplete salvage merged two orders of one key's writes](salvage/undecided-write-before-executed-one.md) | Fixed |
+| A | [An incomplete salvage takes a key and its request records from different histories](salvage/salvage-records-of-another-history.md) | Fixed |
 | A | [In a salvage, one damaged directory overrode an intact majority](salvage/salvage-remnant-outranks-majority.md) | Partly fixed at 0.3.0 |
 | A | [One start of the damaged node made a salvage drop all skipped writes](salvage/salvage-saved-remnant.md) | Fixed |
 | A | [One uncommitted command made a salvage drop the skipped writes of its key](salvage/salvage-uncommitted-tail.md) | Fixed |
@@ -304,6 +359,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`salvage` called a range complete although a given log showed a later commit](salvage/salvage-ignores-lost-replica.md) | Fixed |
 | A | [`salvage` exits with 0 on an older copy of a directory](salvage/salvage-older-copy.md) | Fixed |
 | A | [`salvage` ignored an uncertain end of a move's target](salvage/salvage-successor-log-end.md) | Fixed |
+| A | [`salvage` mixes a cluster with its copy](salvage/salvage-mixes-histories.md) | Fixed |
 | A | [`salvage` took a truncated segment for intact](salvage/salvage-truncated-segment.md) | Fixed |
 | A | [`salvage` trusted a second reading that differed from the first](salvage/salvage-second-reading.md) | Fixed |
 | A | [`salvage` trusted four directories of which two were truncated](salvage/salvage-two-truncated-directories.md) | Fixed |
@@ -312,6 +368,20 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A salvage needed CPU time quadratic in a split's parts](salvage/salvage-merge-cpu-time.md) | Fixed |
 | C | [`salvage` calls an intact bare majority of an earlier release incomplete](salvage/salvage-rejects-intact-old-majority.md) | Open at 0.3.0 |
 | C | [`salvage` exited with 1 although it had written no backup](salvage/salvage-status-without-backup.md) | Fixed |
+
+## security
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A rotation issued a token for all keys](security/rotation-drops-prefixes.md) | Fixed |
+| A | [A token with prefixes could confirm a hold on other counters, and read their keys](security/narrow-token-changes-wider-hold.md) | Fixed |
+| A | [An error logged the node's private key](security/error-quotes-private-key.md) | Fixed |
+| A | [Another client's `SCAN` cursor revealed key names](security/scan-cursor-reveals-keys.md) | Fixed |
+| A | [The manual's installation revived a revoked token](security/installation-revives-token.md) | Fixed |
+| A | [`export --output` widened a file's permissions](security/export-widens-acl.md) | Fixed |
+| B | [A reader could fail backups, and pause draining almost without a break](security/reader-fails-backups.md) | Fixed |
+| B | [An altered watch cursor took a node to 2.5 GiB](security/watch-cursor-exceeds-memory-bound.md) | Fixed |
+| C | [The log omitted some refused operator commands](security/refused-commands-not-logged.md) | Fixed |
 
 ## slow-members
 
@@ -345,7 +415,9 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [One wrong bit at the opening of the log made the node overwrite its last frame](storage/log-open-drops-frame.md) | Fixed |
 | A | [Without `O_DIRECT`, a restart built on a cached frame whose sync had failed](storage/cached-frame-after-failed-sync.md) | Fixed |
 | B | [A damaged cluster record kept an intact node from starting](storage/damaged-cluster-record.md) | Fixed |
+| B | [A node whose log had lost its cluster version panicked at a checkpoint](storage/panic-after-lost-version-record.md) | Fixed after 0.4.0 |
 | B | [A set-aside log kept the disk full, and the rebuild that would free it waited for space](storage/set-aside-log-blocks-rebuild.md) | Partly fixed at 0.3.0 |
+| B | [A start needed up to 22 times the data's size to load increments](storage/start-memory-of-increments.md) | Fixed after 0.4.0 |
 | C | [A verification waited for one paced snapshot per range](storage/digests-behind-snapshots.md) | Fixed |
 | C | [An intact log of an earlier release counted as torn](storage/intact-old-log-counts-as-torn.md) | Open at 0.3.0 |
 | D | [A slow worker could not finish the verification of many ranges](storage/digest-job-per-range.md) | Fixed |
@@ -363,4 +435,23 @@ A state "at 0.3.0" has not been updated since that release;
 
 | Class | Bug | State |
 |---|---|---|
+| A | [A release that would overflow its counter was answered as applied](transactions/release-drops-units-at-overflow.md) | Fixed for a release; an expiry skips that counter |
+| A | [The retry of a sold-out hold said that its key was present](transactions/hold-retry-reports-present-key.md) | Fixed |
+| B | [A stalled key admitted reads of several keys](transactions/reads-join-stalled-queue.md) | Fixed after 0.4.0 |
+| B | [Each duplicate in a queue copied its stored result](transactions/queued-duplicates-copy-stored-result.md) | Fixed after 0.4.0 |
+| B | [Small transactions that read a new large value bypassed every memory limit](transactions/undrained-value-bypasses-memory-limits.md) | Fixed after 0.4.0 |
+| B | [The resolve of a transaction ignored the limit on result values](transactions/resolve-exceeds-result-limit.md) | Fixed after 0.4.0 |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
+| C | [Two releases with one request ID collide on a shared counter](transactions/release-id-collides-on-leg.md) | Open |
+
+## watches
+
+| Class | Bug | State |
+|---|---|---|
+| B | [Watchers that stopped reading got the reading ones disconnected](watches/stalled-watchers-fill-client-buffers.md) | Fixed |
+| C | [A node refused watches from 9,800, and then disconnected the running ones](watches/idle-watches-count-as-stalled.md) | Fixed |
+| C | [A watch skipped versions of a healthy range, because its session ended](watches/session-ends-without-replica-failure.md) | Fixed |
+| C | [A watch skipped versions when its range switched twice within the delay of one link](watches/copy-replaces-voter-behind-slow-link.md) | Fixed |
+| C | [One emptied node ended a running watch during an outage](watches/emptied-node-ends-watch.md) | Fixed |
+| C | [The cursor of a new watch was already expired](watches/new-cursor-already-expired.md) | Fixed |
+| C | [The tutorial's feed failed at every start once its cursor had expired](watches/tutorial-feed-never-resumes.md) | Fixed |
