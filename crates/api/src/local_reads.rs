@@ -12,13 +12,13 @@ pub enum ReadFallback {
     ClusterVersion,
     /// Neither ClockBound nor chrony answers.
     NoTimeService,
-    /// The time service has no source.
+    /// The time service has no source, or no measurement since the node's start.
     Unsynchronized,
-    /// The wall clock has stepped, or the hypervisor has disrupted it, since the last sample.
+    /// The wall clock has stepped, or the hypervisor has disrupted it, and the time service may not have accounted for that.
     ClockStep,
     /// The error bound is above the limit.
     LargeError,
-    /// The node's clock interval has contradicted those of other nodes.
+    /// The node's clock interval has contradicted that of another node. Either may be wrong.
     ClockConflict,
     /// The node has no `host` setting.
     NoHost,
@@ -41,11 +41,14 @@ impl ReadFallback {
         match self {
             Self::ClusterVersion => ("cluster-version", "its cluster version is below 5"),
             Self::NoTimeService => ("no-time-service", "neither ClockBound nor chrony answers"),
-            Self::Unsynchronized => ("unsynchronized", "its time service is not synchronized"),
+            Self::Unsynchronized => (
+                "unsynchronized",
+                "its time service is not synchronized, or has no recent measurement",
+            ),
             Self::ClockStep => ("clock-step", "its clock has stepped or was disrupted"),
             Self::LargeError => ("large-error", "its clock error may exceed 10 ms"),
             Self::ClockConflict => {
-                ("clock-conflict", "its clock has contradicted those of other nodes")
+                ("clock-conflict", "its clock has contradicted that of another node")
             }
             Self::NoHost => ("no-host", "it has no host setting"),
             Self::NoSecondClock => {
@@ -68,4 +71,7 @@ pub struct LocalReadStatus {
     pub promise_delay_us: u64,
     /// How long a peer accepts no closing after a frame of this node.
     pub grant_us: u64,
+    /// The nodes whose clock intervals have contradicted this node's in the last 60 s.
+    #[serde(default)]
+    pub conflicting_nodes: Vec<NodeId>,
 }

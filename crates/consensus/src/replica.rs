@@ -218,23 +218,27 @@ impl Replica {
     ///
     /// `arrived_at_us` is when the request reached this node. It may precede the epoch: a read that waited for a switch
     /// then needs no further round trip, because a member's echo since that time counts as soon as its `Opened` arrives.
+    ///
+    /// With `may_use_clocks`, a [`crate::Lease`] or a [`crate::ReadProof`] can confirm the read before the echoes do.
     pub fn start_read(
         &mut self,
         request_number: u64,
         key_hash: Option<u64>,
         arrived_at_us: u64,
+        may_use_clocks: bool,
         host: &mut dyn Host,
     ) {
         self.role.find_voter_mut().expect("only a voter takes reads").start_read(
             request_number,
             key_hash,
             arrived_at_us,
+            may_use_clocks,
             &mut self.log,
             host,
         );
     }
 
-    /// In timestamp order, lets the read that has just started finish only at [`Self::has_executed_timestamp_prefix`].
+    /// In timestamp order, lets the quorum read that has just started finish only at [`Self::has_executed_timestamp_prefix`].
     pub fn mark_last_read_as_point(&mut self) {
         self.role.find_voter_mut().expect("only a voter takes reads").mark_last_read_as_point();
     }

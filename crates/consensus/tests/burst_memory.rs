@@ -46,7 +46,7 @@ fn answered_reads_leave_no_allocation() {
 
     let idle_bytes = ALLOCATED_BYTES.get();
     (0..READ_COUNT as u64)
-        .for_each(|number| replica.start_read(number, Some(number), 0, &mut host));
+        .for_each(|number| replica.start_read(number, Some(number), 0, false, &mut host));
     replica.poll(&mut host);
     assert_eq!(std::mem::take(&mut host.events).len(), READ_COUNT);
     let retained_bytes = ALLOCATED_BYTES.get() - idle_bytes;

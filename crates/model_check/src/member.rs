@@ -160,12 +160,12 @@ impl Member {
             }
             Input::Read if host.read_proof.is_some() => {
                 host.read_proof.iter_mut().for_each(|proof| proof.timestamp = host.released);
-                replica.start_read(0, Some(READ_KEY_HASH), TIME_US + 1, host);
+                replica.start_read(0, Some(READ_KEY_HASH), TIME_US + 1, true, host);
                 // The search fixes a read's requirement only at a step with an output. The echo is merely a grant.
                 host.outbox.push((peers.iter().take(1).collect(), Input::Ping));
             }
             Input::Read => {
-                replica.start_read(0, Some(READ_KEY_HASH), TIME_US, host);
+                replica.start_read(0, Some(READ_KEY_HASH), TIME_US, true, host);
                 host.outbox.push((peers, Input::Ping));
             }
             Input::AdvanceClock(timestamp) => {
@@ -257,7 +257,7 @@ impl Member {
         let has_grants = self.host.lease.is_some() || self.host.read_proof.is_some();
         has_grants && self.replica.takes_requests() && {
             let Self { mut replica, mut host, .. } = self.clone();
-            replica.start_read(0, Some(READ_KEY_HASH), TIME_US + 1, &mut host);
+            replica.start_read(0, Some(READ_KEY_HASH), TIME_US + 1, true, &mut host);
             replica.poll(&mut host);
             host.observation.read_result.is_some()
         }

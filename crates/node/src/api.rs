@@ -51,6 +51,9 @@ pub enum Request {
     Hold(Box<HoldRequest>, Option<Box<epochkv_consensus::KeySet>>),
     /// Reads the request record of a transaction on one of its keys. Only a node and its frontends make this request.
     FindResult(Box<ResultQuery>),
+    /// Reads one key whose state decides a write, so it is never a lease read or a local read. Below cluster version 6 it
+    /// is forwarded as a [`Request::Get`].
+    QuorumGet(Bytes),
 }
 
 /// The search for the result of a transaction whose part was refused. An earlier attempt may have been applied.
@@ -100,7 +103,7 @@ impl Request {
             Self::Transaction(transaction) => transaction.get_size(),
             Self::Hold(hold, _) => hold.get_size(),
             Self::FindResult(query) => query.resolve.get_size(),
-            Self::Get(key) => key.len(),
+            Self::Get(key) | Self::QuorumGet(key) => key.len(),
             Self::Scan(scan) => scan.start.len() + scan.end.as_ref().map_or(0, |end| end.len()),
             Self::Configure(_) | Self::Query(_) | Self::Copy(_) => 0,
         }
@@ -179,7 +182,7 @@ impl Request {
 /// The single answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
-    /// Answers [`Request::Get`].
+    /// Answers [`Request::Get`] and [`Request::QuorumGet`].
     Get(ReadResult),
     /// Answers [`Request::Write`].
     Write(WriteResult),

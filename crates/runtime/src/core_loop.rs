@@ -365,7 +365,7 @@ pub fn convert_poll_error(cause: io::Error) -> ServerError {
 /// Starts to load the bytes of `request`, which are in the cache of a frontend's core.
 fn prefetch_request(request: &Request) {
     match request {
-        Request::Get(key) => prefetch_value(&key[..]),
+        Request::Get(key) | Request::QuorumGet(key) => prefetch_value(&key[..]),
         Request::Write(command) => {
             prefetch_value(&command.key[..]);
             prefetch_value(&command.request_id[..]);

@@ -133,7 +133,7 @@ impl Clients {
         match &attempt.request {
             Request::Write(Command { operation: Operation::Restore(_), .. }) => {}
             Request::Get(key) if key == REMOVAL_KEY => {}
-            Request::Get(key) => self
+            Request::Get(key) | Request::QuorumGet(key) => self
                 .history
                 .record(key, &checker::Event::from_get(outcome, attempt.invoked_us, now_us)),
             Request::Write(Command {
@@ -205,7 +205,7 @@ impl Clients {
                 .record_response(request, response, [attempt.invoked_us, now_us])?,
             (_, Response::Refused(_)) => self.record_attempt(attempt, Outcome::Refused, now_us),
             (_, Response::Unknown) => self.record_attempt(attempt, Outcome::Unknown, now_us),
-            (Request::Get(key), Response::Get(result)) => {
+            (Request::Get(key) | Request::QuorumGet(key), Response::Get(result)) => {
                 self.record_attempt(attempt, result.into(), now_us);
                 if let Some(key_index) = self.workload.find_key_index(key) {
                     self.workload.last_reads[key_index] = result.clone();

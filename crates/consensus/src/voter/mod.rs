@@ -190,6 +190,7 @@ impl Voter {
         request_number: u64,
         key_hash: Option<u64>,
         arrived_at_us: u64,
+        may_use_clocks: bool,
         log: &mut EpochLog,
         host: &mut dyn Host,
     ) {
@@ -198,6 +199,7 @@ impl Voter {
             request_number,
             key_hash,
             arrived_at_us,
+            may_use_clocks,
             &Context { log, votes: &self.votes, host },
         );
     }

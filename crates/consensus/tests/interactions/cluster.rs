@@ -54,7 +54,7 @@ impl Runner for Cluster {
                 });
             }
             ("read", [member]) => self.run_step(member.parse()?, |replica, host| {
-                replica.start_read(0, Some(0), host.time_us, host)
+                replica.start_read(0, Some(0), host.time_us, true, host)
             }),
             ("sync", [member]) => self.run_step(member.parse()?, |_, host| host.sync_records()),
             ("deliver", [sender, receiver]) => {

@@ -270,8 +270,14 @@ fn describe_connection_limit(history: &History) -> Option<String> {
 }
 
 fn describe_read_fallback(status: &NodeStatus) -> Option<String> {
-    let reason = status.local_reads.as_ref()?.fallback.filter(|_| !status.peers.is_empty())?;
-    Some(format!("uses quorum reads, because {}", reason.get_description()))
+    let reads = status.local_reads.as_ref()?;
+    let reason = reads.fallback.filter(|_| !status.peers.is_empty())?;
+    let mut symptom = format!("uses quorum reads, because {}", reason.get_description());
+    if !reads.conflicting_nodes.is_empty() {
+        let nodes = Vec::from_iter(reads.conflicting_nodes.iter().map(ToString::to_string));
+        symptom += &format!(" (conflicting nodes: {})", nodes.join(", "));
+    }
+    Some(symptom)
 }
 
 /// A node without peers is its own majority.

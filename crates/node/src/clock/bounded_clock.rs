@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// The largest error with which a node reads locally. Writes wait for twice the error.
 pub const MAX_CLOCK_ERROR_US: u64 = 10_000;
 /// How long a conflict invalidates the bound.
-const CONFLICT_DURATION_US: u64 = 60_000_000;
+pub(crate) const CONFLICT_DURATION_US: u64 = 60_000_000;
 
 /// Bounds on the true Unix time at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,12 @@ impl BoundedClock {
             _ if now_us < self.conflict_end_us => Err(ReadFallback::ClockConflict),
             interval => Ok(interval),
         }
+    }
+
+    /// Returns the send time for a frame, or 0 without a reading. A conflict does not affect it, so that a lasting error
+    /// stays known.
+    pub fn get_earliest_us(&self) -> u64 {
+        self.reading.map_or(0, |interval| interval.earliest_us)
     }
 
     /// Returns whether a frame that was sent at `earliest_us` or later would have arrived before that.

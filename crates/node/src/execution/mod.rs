@@ -42,7 +42,7 @@ fn prepare_group(
     now_us: u64,
 ) {
     let find_key = |request_number| match requests.find_request(request_number)? {
-        Request::Get(key) => Some(&key[..]),
+        Request::Get(key) | Request::QuorumGet(key) => Some(&key[..]),
         _ => None,
     };
     for execution in &*group {
@@ -150,7 +150,7 @@ fn find_view_input(
     let store =
         range.data.durable.state.find_store().filter(|store| store.get_unsettled_bytes() > 0)?;
     match requests.find_request(request_number)? {
-        Request::Get(key) => {
+        Request::Get(key) | Request::QuorumGet(key) => {
             store.find_queue_end(key).map(|_| ViewInput::Get { key: key.clone(), request_number })
         }
         Request::Scan(scan) if requests.has_response_room(request_number, context) => {
@@ -169,7 +169,9 @@ fn compute_response(
 ) -> Option<Response> {
     let contents = &range.data.durable.state.contents;
     let response = match (requests.find_request(request_number), contents) {
-        (Some(Request::Get(key)), Contents::Keys(store)) => Response::Get(store.get(key)),
+        (Some(Request::Get(key) | Request::QuorumGet(key)), Contents::Keys(store)) => {
+            Response::Get(store.get(key))
+        }
         (Some(Request::Scan(_)), _) if !requests.has_response_room(request_number, context) => {
             Response::Refused(Refusal::Overloaded)
         }

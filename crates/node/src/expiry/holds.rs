@@ -123,7 +123,7 @@ fn create_first_step(
     let mut step = match action {
         HoldAction::Show => Request::Get(key),
         HoldAction::Release { hold_id } => {
-            return Ok((Request::Get(key.clone()), Some([key, request_id, hold_id])));
+            return Ok((Request::QuorumGet(key.clone()), Some([key, request_id, hold_id])));
         }
         HoldAction::Create { legs, ttl_ms } => {
             Request::Transaction(Hold::create_taking_transaction(key, request_id, legs, ttl_ms))

@@ -130,7 +130,7 @@ pub(crate) struct IntervalProbe {
 pub(crate) struct PromiseDate {
     /// The dated promise minus the released one.
     pub promise_lead_us: u64,
-    /// The sender's [`ClockInterval::earliest_us`], or 0 without a valid bound.
+    /// The sender's [`ClockInterval::earliest_us`], or 0 without a reading of its time service.
     pub earliest_us: u64,
     /// The receiver may use the dated promise this long after `earliest_us`.
     pub date_offset_us: u32,

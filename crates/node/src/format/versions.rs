@@ -266,6 +266,8 @@ impl VersionedContent for Request {
         match self {
             // It never leaves the node.
             Self::Copy(_) => V1,
+            // The router forwards it only at version 6.
+            Self::QuorumGet(_) => V1,
             Self::Write(command) => command.operation.get_min_version(),
             Self::Batch(_) | Self::Hold(..) => ClusterVersion::V5,
             Self::Transaction(transaction) => (transaction.operations.iter())

@@ -106,7 +106,12 @@ impl Links {
                 }
             }
             FrameKind::IntervalProbe(probe) => {
+                self.check_send_time(sender, probe.earliest_us, now_us);
                 let interval = self.get_clock_bound(now_us).ok().filter(|_| own.has_host());
+                // The answer shows no time, so the heartbeats compare the two clocks instead.
+                if interval.is_none() && self.has_started_local_reads() {
+                    self.monitor_peer(sender, now_us);
+                }
                 let source = self.second_clock.own_source;
                 let reading = FrameKind::IntervalReading { probe, source, interval };
                 self.clock_replies.push((sender, reading));
@@ -115,7 +120,7 @@ impl Links {
                 if probe.boot == self.boot
                     && self.second_clock.admit_reading(sender, source, now_us)
                 {
-                    self.record_interval_reading(probe, interval, now_us);
+                    self.record_interval_reading(sender, probe, interval, now_us);
                 }
             }
             FrameKind::Link(_)

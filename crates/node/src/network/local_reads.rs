@@ -7,7 +7,7 @@ use epochkv_consensus::{NodeId, ReadProof, Timestamp};
 use epochkv_control::compute_promise_delay_us;
 
 use super::{Links, Peer};
-use crate::clock::bounded_clock::{BoundedClock, ClockBound, ClockInterval};
+use crate::clock::bounded_clock::{BoundedClock, CONFLICT_DURATION_US, ClockBound, ClockInterval};
 use crate::clock::dated_promises::{OwnPromises, ReadDurations, compute_grant_us};
 use crate::clock::second_clock::GRANT_DURATION_US;
 use crate::format::{Heartbeat, IntervalProbe, PromiseDate};
@@ -22,8 +22,8 @@ const PROOF_RETENTION_US: u64 = 500_000;
 const IDLE_PROBE_INTERVAL_US: u64 = 1_000_000;
 /// How long a second clock without a valid bound is not chosen again.
 const UNBOUNDED_EXCLUSION_US: u64 = 2_000_000;
-/// How long a conflict with a peer counts, and is reported to that peer.
-const PEER_CONFLICT_DURATION_US: u64 = 1_000_000;
+/// How long a peer is told that one of its frames has arrived before it was sent.
+const CONFLICT_REPORT_DURATION_US: u64 = 1_000_000;
 
 /// The delays between the members of the epochs in which this node reads.
 #[derive(Clone, Copy, Debug, Default)]
@@ -92,6 +92,10 @@ impl Links {
         let Some(local) = &mut self.local_reads else { return };
         local.clock.reading = reading;
         let Ok(interval) = local.clock.get_bound(now_us) else { return };
+        // Until a second clock has answered, no comparison would have detected a fast clock.
+        if !self.second_clock.has_interval() {
+            return;
+        }
         for peer in self.peers.values_mut() {
             let mature = peer.dated_promises.take_mature(interval).unwrap_or_default();
             peer.link_state.promise = peer.link_state.promise.max(mature);
@@ -130,6 +134,31 @@ impl Links {
             second_clock: self.second_clock.get_node(),
             promise_delay_us,
             grant_us,
+            conflicting_nodes: self.list_conflicting_nodes(now_us),
+        }
+    }
+
+    fn list_conflicting_nodes(&self, now_us: u64) -> Vec<NodeId> {
+        let peers = self.iter_peers().filter(|(_, peer)| now_us < peer.conflict_until_us);
+        let mut nodes = Vec::from_iter(peers.map(|(node, _)| node));
+        nodes.sort_unstable();
+        nodes
+    }
+
+    /// Invalidates this node's bound, because it contradicts that of `node`. Neither can tell which one is wrong: any
+    /// count of clocks that agree with one of them may share its time source.
+    fn record_conflict(&mut self, node: NodeId, now_us: u64) {
+        let Some(local) = &mut self.local_reads else { return };
+        local.clock.record_conflict(now_us);
+        self.get_peer_mut(node).conflict_until_us = now_us + CONFLICT_DURATION_US;
+        self.monitor_peer(node, now_us);
+    }
+
+    /// Compares this node's clock with the `earliest_us` at which `sender` has sent a frame that has arrived.
+    pub(super) fn check_send_time(&mut self, sender: NodeId, earliest_us: u64, now_us: u64) {
+        if self.local_reads.as_ref().is_some_and(|local| local.clock.is_before(earliest_us)) {
+            self.get_peer_mut(sender).early_arrival_until_us = now_us + CONFLICT_REPORT_DURATION_US;
+            self.record_conflict(sender, now_us);
         }
     }
 
@@ -140,6 +169,10 @@ impl Links {
 
     /// Runs at each tick: adapts the durations to `delays`, and keeps comparing the clock with the second one.
     pub fn update_local_reads(&mut self, delays: GroupDelays, now_us: u64) {
+        // The heartbeats renew a conflict for as long as its cause lasts.
+        for node in self.list_conflicting_nodes(now_us) {
+            self.monitor_peer(node, now_us);
+        }
         let Some(local) = &mut self.local_reads else { return };
         let error_us = local.clock.get_bound(now_us).map_or(0, ClockInterval::get_error_us);
         let promise_delay_us = compute_promise_delay_us(delays.max_round_trip_us);
@@ -165,12 +198,12 @@ impl Links {
             (self.get_read_durations(now_us), self.is_reading_locally(now_us));
         // Without a bound the durations are 0, so the promise is released and its date is unused.
         let interval = self.get_clock_bound(now_us).unwrap_or(ClockInterval::from_error(0, 0));
-        let promises = &mut self.local_reads.get_or_insert_default().promises;
+        let LocalReads { clock, promises, .. } = &mut **self.local_reads.get_or_insert_default();
         let date_us = promises.record_frames(promise, interval, durations, now_us);
         let released = promises.get_released_promise();
         let date = PromiseDate {
             promise_lead_us: promise.0 - released.0,
-            earliest_us: interval.earliest_us,
+            earliest_us: clock.get_earliest_us(),
             date_offset_us: (date_us - interval.earliest_us) as u32,
             grant_us: durations.grant_us as u32,
             has_conflict: false,
@@ -197,43 +230,35 @@ impl Links {
             link.dated_promise = link.dated_promise.max(dated_promise);
             peer.dated_promises.push_promise(dated_promise, date_us, link.promise);
         }
-        let Some(local) = &mut self.local_reads else { return };
-        let (is_early, end_us) =
-            (local.clock.is_before(date.earliest_us), now_us + PEER_CONFLICT_DURATION_US);
-        if is_early {
-            peer.early_arrival_until_us = end_us;
-        }
-        if is_early || date.has_conflict {
-            peer.conflict_until_us = end_us;
-            // With one peer, the wrong clock may be that peer's.
-            if self.peers.values().filter(|peer| now_us < peer.conflict_until_us).count() >= 2 {
-                local.clock.record_conflict(now_us);
-            }
+        self.check_send_time(sender, date.earliest_us, now_us);
+        if date.has_conflict {
+            self.record_conflict(sender, now_us);
         }
     }
 
-    /// Returns the probe for the second clock. A clock with a conflict probes too, so that a lasting error stays known.
+    /// Returns the probe for the second clock.
     pub(super) fn create_interval_probe(&self, now_us: u64) -> Option<IntervalProbe> {
-        let reading = self.local_reads.as_ref()?.clock.reading;
-        let earliest_us = reading.map_or(0, |interval| interval.earliest_us);
+        let earliest_us = self.local_reads.as_ref()?.clock.get_earliest_us();
         Some(IntervalProbe { boot: self.boot, sent_at_us: now_us, earliest_us })
     }
 
-    /// Takes the second clock's answer to `probe`.
+    /// Takes the answer to `probe` of the second clock, which is `sender`.
     pub(super) fn record_interval_reading(
         &mut self,
+        sender: NodeId,
         probe: IntervalProbe,
         interval: Option<ClockInterval>,
         now_us: u64,
     ) {
-        let Some(local) = &mut self.local_reads else { return };
         let Some(second) = interval else {
             return self.second_clock.exclude_node(now_us + UNBOUNDED_EXCLUSION_US);
         };
         self.second_clock.record_interval();
-        if second.latest_us < probe.earliest_us || local.clock.is_before(second.earliest_us) {
-            local.clock.record_conflict(now_us);
+        self.check_send_time(sender, second.earliest_us, now_us);
+        if second.latest_us < probe.earliest_us {
+            self.record_conflict(sender, now_us);
         }
+        let Some(local) = &mut self.local_reads else { return };
         let Ok(own) = local.clock.get_bound(now_us) else { return };
         // A host that was frozen has an old time, so the later one counts.
         let latest_us = own.latest_us.max(second.latest_us);
@@ -243,5 +268,28 @@ impl Links {
             }
             local.proofs.push_back((probe.sent_at_us, local.promises.create_proof(latest_us)));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_consensus::BootId;
+
+    use super::*;
+    use crate::Settings;
+
+    #[test]
+    fn dates_are_unused_until_a_second_clock_has_answered() {
+        let (mut links, peer) = (Links::new(NodeId(1), BootId(1), &Settings::default()), NodeId(2));
+        let interval = ClockInterval::from_error(5_000, 10);
+        links.start_local_reads();
+        links.get_peer_mut(peer).dated_promises.push_promise(Timestamp(7), 1_000, Timestamp(0));
+        links.set_clock_bound(Ok(interval), 0);
+        assert_eq!(links.get_link_state(peer).promise, Timestamp(0));
+
+        let probe = links.create_interval_probe(0).unwrap();
+        links.record_interval_reading(peer, probe, Some(interval), 0);
+        links.set_clock_bound(Ok(interval), 0);
+        assert_eq!(links.get_link_state(peer).promise, Timestamp(7));
     }
 }

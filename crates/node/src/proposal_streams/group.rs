@@ -92,7 +92,9 @@ pub(crate) struct WaitingRead {
 pub(super) struct Group {
     /// The number of this node's stream.
     pub stream_number: u32,
-    reads: VecDeque<WaitingRead>,
+    quorum_reads: VecDeque<WaitingRead>,
+    /// The reads that a proof can confirm before the echoes do.
+    local_reads: VecDeque<WaitingRead>,
     has_new_reads: bool,
     /// The highest timestamp that a client waits for, and when that request came.
     awaited_timestamp: Timestamp,
@@ -101,8 +103,16 @@ pub(super) struct Group {
 
 impl Group {
     pub fn new(stream_number: u32) -> Self {
-        let (reads, has_new_reads, awaited_timestamp, last_request_us) = Default::default();
-        Self { stream_number, reads, has_new_reads, awaited_timestamp, last_request_us }
+        let (quorum_reads, local_reads, has_new_reads, awaited_timestamp, last_request_us) =
+            Default::default();
+        Self {
+            stream_number,
+            quorum_reads,
+            local_reads,
+            has_new_reads,
+            awaited_timestamp,
+            last_request_us,
+        }
     }
 
     /// Notes that a client waits until `timestamp` is stable.
@@ -111,14 +121,15 @@ impl Group {
         self.last_request_us = now_us;
     }
 
-    pub fn push_read(&mut self, read: WaitingRead, now_us: u64) {
+    pub fn push_read(&mut self, read: WaitingRead, uses_clocks: bool, now_us: u64) {
         self.record_request(read.clock, now_us);
-        self.reads.push_back(read);
+        let reads = if uses_clocks { &mut self.local_reads } else { &mut self.quorum_reads };
+        reads.push_back(read);
         self.has_new_reads = true;
     }
 
     pub fn iter_reading_ranges(&self) -> impl Iterator<Item = RangeId> {
-        self.reads.iter().map(|read| read.range)
+        self.quorum_reads.iter().chain(&self.local_reads).map(|read| read.range)
     }
 
     /// Asks the peers for the echoes and promises that requests wait for, and gives the ranges whose reads have them.
@@ -130,7 +141,7 @@ impl Group {
         mut schedule_range: impl FnMut(RangeId),
     ) {
         let is_recent = now_us < self.last_request_us + RECENT_REQUEST_AGE_US;
-        if !is_recent && self.reads.is_empty() {
+        if !is_recent && self.quorum_reads.is_empty() && self.local_reads.is_empty() {
             return;
         }
         let states: SmallVec<[LinkState; MAX_MEMBERS]> =
@@ -148,11 +159,11 @@ impl Group {
                     && 1 + confirming.count() >= key.quorum_size.into()
             })
         };
-        let is_due = |read: &mut WaitingRead| {
-            (read.arrived_at_us <= echo_us && read.clock <= arrived_timestamp)
-                || is_due_locally(read)
-        };
-        while let Some(read) = self.reads.pop_front_if(is_due) {
+        let is_due =
+            |read: &WaitingRead| read.arrived_at_us <= echo_us && read.clock <= arrived_timestamp;
+        while let Some(read) = (self.quorum_reads.pop_front_if(|read| is_due(read)))
+            .or_else(|| self.local_reads.pop_front_if(|read| is_due(read) || is_due_locally(read)))
+        {
             schedule_range(read.range);
         }
         // A node that reads locally exchanges frequent frames, each of which has an echo.

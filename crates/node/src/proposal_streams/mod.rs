@@ -124,8 +124,8 @@ impl ProposalStreams {
         self.get_group(key).record_request(timestamp, now_us);
     }
 
-    pub fn push_read(&mut self, key: GroupKey, read: WaitingRead, now_us: u64) {
-        self.get_group(key).push_read(read, now_us);
+    pub fn push_read(&mut self, key: GroupKey, read: WaitingRead, uses_clocks: bool, now_us: u64) {
+        self.get_group(key).push_read(read, uses_clocks, now_us);
     }
 
     pub fn receive_vote(&mut self, voter: NodeId, id: StreamId, offsets: Range<u64>) {

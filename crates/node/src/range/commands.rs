@@ -43,22 +43,31 @@ impl Range {
         self.get_proposers().iter().min_by_key(get_distance).expect("an epoch has a proposer")
     }
 
-    /// Starts a read of the key with `key_hash`, or of all keys. The replica must be voting.
+    /// Starts a read of the key with `key_hash`, or of all keys. The replica must be voting. It is a lease read or a local
+    /// read only if `may_use_clocks`.
     pub fn start_read(
         &mut self,
         request_number: u64,
         key_hash: Option<u64>,
         arrived_at_us: u64,
+        may_use_clocks: bool,
         context: &mut NodeContext,
     ) {
         let is_local = context.links.has_started_local_reads() && self.data.group.is_some();
-        if is_local || (context.has_lease_reads() && self.is_leader()) {
+        let has_lease = context.has_lease_reads() && self.is_leader();
+        let uses_clocks = may_use_clocks && (is_local || has_lease);
+        if uses_clocks {
             context.links.request_probe(context.get_time_us());
+        } else if has_lease {
+            // The poll asks for no echo while the lease is fresh.
+            for node in self.iter_other_nodes(self.data.named_members) {
+                context.links.request_heartbeats(node, true, false);
+            }
         }
         self.has_new_reads = true;
-        self.schedule_read(arrived_at_us, context);
+        self.schedule_read(arrived_at_us, uses_clocks, context);
         self.run(context, |replica, host| {
-            replica.start_read(request_number, key_hash, arrived_at_us, host)
+            replica.start_read(request_number, key_hash, arrived_at_us, uses_clocks, host)
         });
     }
 }

@@ -75,12 +75,17 @@ impl Range {
     }
 
     /// Has the group schedule a poll when the read that starts now has its echoes and promises.
-    pub(super) fn schedule_read(&self, arrived_at_us: u64, context: &mut NodeContext) {
+    pub(super) fn schedule_read(
+        &self,
+        arrived_at_us: u64,
+        uses_clocks: bool,
+        context: &mut NodeContext,
+    ) {
         if let Some(key) = self.data.find_group(context) {
             let now_us = context.get_time_us();
             let clock = context.links.get_promise(now_us);
             let read = WaitingRead { range: self.data.id, arrived_at_us, clock };
-            context.streams.push_read(key, read, now_us);
+            context.streams.push_read(key, read, uses_clocks, now_us);
         }
     }
 

@@ -33,7 +33,7 @@ pub(crate) fn get_attempt_timeout_us(context: &NodeContext) -> u64 {
 /// Returns the key that selects the range, or `None` for the configuration log.
 pub(super) fn find_routing_key(request: &Request) -> Option<&[u8]> {
     match request {
-        Request::Get(key) => Some(key),
+        Request::Get(key) | Request::QuorumGet(key) => Some(key),
         Request::Write(command) => Some(&command.key),
         Request::Batch(batch) => Some(&batch.key),
         Request::Hold(hold, _) => Some(&hold.key),
@@ -231,8 +231,10 @@ impl RequestRouter {
             && now_us < pending.arrived_at_us + get_attempt_timeout_us(context);
         if range.is_serving()
             && has_command_time(&pending.request, context)
-            && !(matches!(pending.request, Request::Get(_) | Request::Scan(_))
-                && range.awaits_proposer_backlog(context))
+            && !(matches!(
+                pending.request,
+                Request::Get(_) | Request::QuorumGet(_) | Request::Scan(_)
+            ) && range.awaits_proposer_backlog(context))
             && (range.is_leader() || !matches!(pending.request, Request::Configure(_)))
         {
             if pending.may_have_lost_record(range) {
@@ -323,7 +325,14 @@ impl RequestRouter {
         if context.get_region(node) == context.get_config().info.region {
             context.links.request_local_echo(node, context.get_time_us());
         }
-        let request = Box::new(pending.request.clone());
+        let request = Box::new(match &pending.request {
+            Request::QuorumGet(key)
+                if context.get_cluster_version() < crate::ClusterVersion::V6 =>
+            {
+                Request::Get(key.clone())
+            }
+            request => request.clone(),
+        });
         let remaining_path = (node != path.target).then(|| {
             context.count_event("request_relayed");
             RelayPath { remaining_hop_count: path.remaining_hop_count - 1, ..path }

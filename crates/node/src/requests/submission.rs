@@ -63,8 +63,11 @@ impl RequestRouter {
             return Err(Refusal::Overloaded);
         }
         let arrived_at_us = pending.arrived_at_us;
+        // Every other read decides a write, a refusal or a backup, which must be right with any clocks.
+        let may_use_clocks = matches!(pending.request, Request::Get(_) | Request::Scan(_))
+            && pending.checked_version.is_none();
         let read = |range, key_hash, context| {
-            start_read(range, request_number, key_hash, arrived_at_us, context)
+            start_read(range, request_number, key_hash, arrived_at_us, may_use_clocks, context)
         };
         match &pending.request {
             Request::Write(command) => match self.check_write(range, command, context) {
@@ -99,14 +102,15 @@ impl RequestRouter {
                 unreachable!("the router admits only the steps of a request on a hold")
             }
             Request::Configure(_) => self.configuration_entries.add_request(request_number),
-            Request::Get(key) => {
+            Request::Get(key) | Request::QuorumGet(key) => {
                 range.check_stall(key)?;
                 read(range, Some(xxh3_64(key)), context)?
             }
             Request::Scan(_) | Request::Query(_) => read(range, None, context)?,
             Request::Copy(copy) => {
                 // The read must also cover the writes that were acknowledged before those that have executed here.
-                start_read(range, request_number, None, context.get_time_us(), context)?;
+                let now_us = context.get_time_us();
+                start_read(range, request_number, None, now_us, may_use_clocks, context)?;
                 if copy.is_point {
                     range.start_point_copy(request_number);
                 }
@@ -444,12 +448,13 @@ fn start_read(
     request_number: u64,
     key_hash: Option<u64>,
     arrived_at_us: u64,
+    may_use_clocks: bool,
     context: &mut NodeContext,
 ) -> Result<(), Refusal> {
     if !Admission::admits_read(range.replica.get_read_count(), context.get_settings()) {
         return Err(Refusal::Overloaded);
     }
-    range.start_read(request_number, key_hash, arrived_at_us, context);
+    range.start_read(request_number, key_hash, arrived_at_us, may_use_clocks, context);
     Ok(())
 }
 
@@ -461,7 +466,7 @@ pub(super) fn validate_request(request: &Request) -> Result<(), Refusal> {
         Request::Transaction(transaction) => transaction.validate_for_node(),
         Request::Hold(hold, _) => hold.validate_arguments(),
         Request::FindResult(query) => query.resolve.validate_arguments(),
-        Request::Get(key) => epochkv_kv::validate_key(key),
+        Request::Get(key) | Request::QuorumGet(key) => epochkv_kv::validate_key(key),
         Request::Scan(_) | Request::Configure(_) | Request::Query(_) => Ok(()),
         Request::Copy(_) => Ok(()),
     };

@@ -84,7 +84,7 @@ impl<'a> TestClient<'a> {
 
 impl PendingRequest {
     fn answer_read(self, value: &'static str, version: u64) {
-        assert_eq!(self.0, Request::Get("a".into()));
+        assert_eq!(self.0, Request::QuorumGet("a".into()));
         self.2.send(self.1, Response::Get(ReadResult::new(Some(value.into()), version)));
     }
 
@@ -128,7 +128,7 @@ fn create_state_at_version(version: ClusterVersion) -> ListenerState {
 fn execute_request(store: &mut Store, request: &Request) -> Response {
     let mut payload = Vec::new();
     match request {
-        Request::Get(key) => return Response::Get(store.get(key)),
+        Request::Get(key) | Request::QuorumGet(key) => return Response::Get(store.get(key)),
         Request::FindResult(query) => {
             let refusal = Response::Refused(epochkv_node::Refusal::Invalid(String::new()));
             return store.find_result(query.get_resolve(), 0).map_or(refusal, Response::Write);
@@ -346,7 +346,7 @@ async fn script_that_was_refused_at_its_timeout_joins_no_commit() {
     tokio::task::yield_now().await;
     let reply = first.expire_commands();
     let mut request = wait_for_request(&state).await;
-    if matches!(request.0, Request::Get(_)) {
+    if matches!(request.0, Request::QuorumGet(_)) {
         request.answer_read("1", 1);
         request = wait_for_request(&state).await;
     }

@@ -40,7 +40,7 @@ pub fn create_read_request(keys: &[Bytes]) -> Option<Request> {
     });
     match keys {
         [] => None,
-        [key] => Some(Request::Get(key.clone())),
+        [key] => Some(Request::QuorumGet(key.clone())),
         _ => Some(Request::Transaction(Transaction {
             request_id: Bytes::new(),
             operations: operations.collect(),

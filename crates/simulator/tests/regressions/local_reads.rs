@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_node::{NodeStatus, ReadFallback, ReadMode, Request};
-use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
+use epochkv_consensus::{NodeId, PinnedProtocol, RangeId};
+use epochkv_kv::{HoldAction, HoldLeg, HoldRequest, Operation, WriteStatus};
+use epochkv_node::{CopyRequest, NodeStatus, ReadFallback, ReadMode, Request, Response};
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, TransactionKind};
 
 use super::scripts::*;
 use super::transaction_recovery::{
@@ -50,6 +51,11 @@ fn send_dense_reads(times_ms: Range<u64>, nodes: &[u32]) -> Script {
 
 fn find_fallback(status: &NodeStatus) -> Option<ReadFallback> {
     status.local_reads.as_ref().expect("the node has local reads").fallback
+}
+
+fn has_conflict_with<const NODE: u32>(status: &NodeStatus) -> bool {
+    find_fallback(status) == Some(ReadFallback::ClockConflict)
+        && status.local_reads.as_ref().unwrap().conflicting_nodes == [NodeId(NODE)]
 }
 
 fn check_status(time_ms: u64, node: u32, is_expected: fn(&NodeStatus) -> bool) -> Script {
@@ -220,10 +226,128 @@ fn clock_beyond_its_bound_is_detected_and_then_causes_no_stale_read() {
             check_status(3_900, 1, |status| {
                 find_fallback(status) == Some(ReadFallback::ClockConflict)
             }),
-            check_status(3_900, 3, |status| find_fallback(status).is_none()),
+            check_status(3_900, 3, has_conflict_with::<1>),
             send_puts(LOCAL_MS, &[1, 3], 1),
             send_dense_reads(LOCAL_MS..LOCAL_MS + 300, &[1, 3]),
         ]));
+    }
+}
+
+/// Node 1 serves reads, so it probes far more often than node 6 in its region.
+#[test]
+fn wrong_host_and_its_neighbor_fall_back_until_the_clock_is_corrected() {
+    for error_us in [30_000, -30_000] {
+        let check_conflict = |time_ms| {
+            [
+                check_status(time_ms, 1, has_conflict_with::<6>),
+                check_status(time_ms, 6, has_conflict_with::<1>),
+                check_status(time_ms, 2, |status| find_fallback(status).is_none()),
+            ]
+            .concat()
+        };
+        assert_passes(create_delmora_scenario(&[
+            set_clock_error(LOCAL_MS + 10, 6, error_us),
+            (4_500..68_000).step_by(250).flat_map(check_conflict).collect(),
+            set_clock_error(68_000, 6, 0),
+            check_status(131_000, 1, |status| find_fallback(status).is_none()),
+            check_status(131_000, 6, |status| find_fallback(status).is_none()),
+        ]));
+    }
+}
+
+/// Returns a scenario in which nodes 2 and 7 get `error_us` at [`LOCAL_MS`]. They are 43 ms from node 1, which is alone in
+/// its region, and 90 ms from the others. One link of 250 ms makes every write wait for dates.
+fn create_wrong_region_scenario(error_us: i64, script: &[Script]) -> Scenario {
+    let errors = [2, 7].map(|node| set_clock_error(LOCAL_MS, node, error_us)).concat();
+    let mut scenario = create_delmora_scenario(&[errors, script.concat()]);
+    for (region, delays_us) in scenario.delays_us.iter_mut().enumerate() {
+        *delays_us = std::array::from_fn(|other| if other == region { 250 } else { 90_000 });
+    }
+    (scenario.delays_us[0][1], scenario.delays_us[1][0]) = (43_000, 43_000);
+    (scenario.delays_us[3][4], scenario.delays_us[4][3]) = (250_000, 250_000);
+    scenario.machine_regions[5] = 2;
+    scenario
+}
+
+#[test]
+fn region_that_conflicts_with_only_one_peer_causes_no_stale_read() {
+    let has_conflict =
+        |status: &NodeStatus| find_fallback(status) == Some(ReadFallback::ClockConflict);
+    for error_us in [70_000, -70_000] {
+        assert_passes(create_wrong_region_scenario(
+            error_us,
+            &[
+                (4_500..68_000)
+                    .step_by(50)
+                    .flat_map(|time_ms| check_status(time_ms, 2, has_conflict))
+                    .collect(),
+                send_puts(6_000, &[2, 3], 1),
+                send_dense_reads(6_000..6_400, &NODES),
+            ],
+        ));
+    }
+}
+
+#[test]
+fn release_ends_an_acknowledged_hold_despite_an_undetected_clock_error() {
+    const CREATION_MS: u64 = 8_000;
+    let create_request = |request_id: &'static str, action| {
+        let request = HoldRequest { key: "hold/0".into(), request_id: request_id.into(), action };
+        Request::Hold(request.into(), None)
+    };
+    let is_hold_applied = |response: &Response| matches!(response, Response::Hold(result) if result.status == WriteStatus::Applied);
+    let capacity = epochkv_kv::Command {
+        key: "leg/1".into(),
+        request_id: "capacity".into(),
+        operation: Operation::Add { delta: 10, min: None, max: None, if_present: false },
+    };
+    let legs = vec![HoldLeg { key: "leg/1".into(), amount: 1 }];
+    let creation = create_request("create", HoldAction::Create { legs, ttl_ms: 900_000 });
+    let script = [
+        create_script(5_000, Action::SendOnce(NodeId(2), Request::Write(capacity))),
+        send_dense_reads(5_000..5_001, &NODES),
+        create_script(CREATION_MS, Action::SendMeasured(NodeId(2), creation)),
+    ]
+    .concat();
+    let run_script = |release: Script| {
+        let scenario = create_wrong_region_scenario(40_000, &[script.clone(), release]);
+        run_passing_scenario(Scenario { transactions: vec![TransactionKind::Hold], ..scenario })
+    };
+    let answered_ms = CREATION_MS + list_latencies_ms(&run_script(Vec::new()), CREATION_MS)[0] + 1;
+    // One node of the region has no replica, and forwards the read.
+    for node in [3, 8] {
+        let release = create_request("release", HoldAction::Release { hold_id: "create".into() });
+        run_script(check_response(answered_ms, node, release, is_hold_applied));
+    }
+}
+
+#[test]
+fn only_gets_and_scans_use_clocks_and_they_wait_for_no_other_read() {
+    let copy = Request::Copy(CopyRequest { range: RangeId(1), is_point: false });
+    // One of nodes 1 and 6 has no replica. It forwards a get, and refuses a copy.
+    for (request, answer_count) in [(Request::QuorumGet("key-00".into()), 2), (copy, 1)] {
+        for reads in [ReadMode::BoundedClock, ReadMode::Lease] {
+            let send_request =
+                |node| create_script(8_000, Action::SendMeasured(NodeId(node), request.clone()));
+            let mut scenario = create_delmora_scenario(&[
+                send_reads(7_000..8_000, 1),
+                [1, 6].map(send_request).concat(),
+                send_reads(8_005..8_006, 1),
+            ]);
+            if reads == ReadMode::Lease {
+                (scenario.settings.reads, scenario.settings.max_clock_error_us) = (reads, None);
+                scenario.initial_protocol = Some(pin_leader_to_node_1());
+            }
+            let report = run_passing_scenario(scenario);
+            let sent = report.scripted_requests.iter().filter(|sent| sent.time_us == 8_000_000);
+            let quorum_ms = Vec::from_iter(sent.filter_map(|sent| Some(sent.latency_us? / 1000)));
+            let get_ms = list_latencies_ms(&report, 8_005)[0];
+            assert_eq!(quorum_ms.len(), answer_count, "{request:?} with {reads:?}");
+            assert!(
+                quorum_ms.iter().all(|latency_ms| (100..160).contains(latency_ms)) && get_ms < 20,
+                "Response at 8000000 us: {request:?} with {reads:?} took {quorum_ms:?} ms, and a get {get_ms} ms"
+            );
+        }
     }
 }
 
