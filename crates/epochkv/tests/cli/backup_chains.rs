@@ -167,7 +167,7 @@ async fn import_that_spans_a_backup_and_its_increment_is_restored_completely() {
 
 #[tokio::test]
 async fn range_that_has_purged_a_deletion_is_copied_in_full() {
-    let source = start_source(1, &["max_range_bytes=100000"]).await;
+    let source = start_source(1, &["max_data_bytes=8388608"]).await;
     let client = common::connect_client(&source.cluster, None).await;
     source.run_line("range split m", 0);
     for key in ["deleted", "kept", "other-range"] {
@@ -175,19 +175,22 @@ async fn range_that_has_purged_a_deletion_is_copied_in_full() {
     }
     take_settled_backup(&source, "full").await;
     source.run_line("del deleted", 0);
-    // A range above max_range_bytes purges its tombstones if they are most of it. These have no request records.
+    // A full node purges its tombstones. These have no request records.
     let mut key_count = 0;
     wait_until("the tombstones are purged", async || {
-        key_count += 1;
-        let key = format!("a{key_count}{}", "x".repeat(1_000));
-        // A purge can follow the last get, and then refuses the versions that it has removed.
-        let tombstone = RestoredRecord::Key { value: None, version: 10 * key_count };
-        client.write(key, Operation::Restore(Box::new(tombstone))).await.unwrap();
+        let writes = (0..200).map(|_| {
+            key_count += 1;
+            let key = format!("a{key_count}{}", "x".repeat(4_000));
+            let tombstone = RestoredRecord::Key { value: None, version: 10 * key_count };
+            client.write(key, Operation::Restore(Box::new(tombstone))).into_future()
+        });
+        // The node refuses them while it is full.
+        futures::future::join_all(writes).await;
         client.get("absent").await.unwrap().version > 0
     })
     .await;
     source.run_line("backup next --base full", 0).assert_error_contains("were purged");
-    source.run_line("put later 1", 0);
+    wait_until("the node has room", async || client.put("later", "1").await.is_ok()).await;
     source.run_line("backup last --base next", 0);
     check_restore(&source, "last", "key,value,encoding\nkept,1,\nlater,1,\nother-range,1,").await;
 }

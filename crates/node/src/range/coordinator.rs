@@ -163,7 +163,6 @@ impl Range {
     }
 
     fn request_split(&mut self, context: &mut NodeContext) {
-        let awaits_purge = self.is_oversized_by_tombstones(context);
         let (volatile, settings) = (&mut self.data.volatile, context.get_settings());
         let Some(store) = self
             .data
@@ -175,7 +174,7 @@ impl Range {
             return;
         };
         let stored_bytes = store.get_memory_use().stored_bytes;
-        let (keys, reason) = if stored_bytes > settings.max_range_bytes && !awaits_purge {
+        let (keys, reason) = if stored_bytes > settings.max_range_bytes {
             let reason =
                 format!("{stored_bytes} bytes exceed max_range_bytes {}", settings.max_range_bytes);
             (Vec::from_iter(store.find_median_key()), reason)

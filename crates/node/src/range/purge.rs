@@ -44,13 +44,6 @@ impl Range {
         })
     }
 
-    /// Returns whether the range is too large, and a purge would do more about that than a split.
-    pub(super) fn is_oversized_by_tombstones(&self, context: &NodeContext) -> bool {
-        self.data.durable.state.get_memory_use().stored_bytes
-            > context.get_settings().max_range_bytes
-            && self.has_purgeable_share(50)
-    }
-
     fn has_purgeable_share(&self, percent: u64) -> bool {
         let state = &self.data.durable.state;
         100 * state.get_stats().tombstone_bytes > percent * state.get_memory_use().stored_bytes
@@ -60,9 +53,8 @@ impl Range {
     pub(super) fn find_purge_switch(&mut self, context: &NodeContext) -> Option<Intent> {
         let state = &self.data.durable.state;
         let is_needed = state.find_store()?.has_tombstones_before(state.horizon_s)
-            && (self.is_oversized_by_tombstones(context)
-                || (self.find_fullest_member(context).is_some()
-                    && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT)));
+            && self.find_fullest_member(context).is_some()
+            && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT);
         let interval_us =
             HORIZON_INTERVALS_PER_PURGE * context.get_settings().horizon_interval_ms * 1000;
         let next_purge_us = &mut self.data.volatile.coordination.next_purge_us;

@@ -527,3 +527,25 @@ fn event_waits_for_the_sync_of_its_commit() {
     ];
     run_script(PinnedProtocol::Dependency, &script);
 }
+
+#[test]
+fn oversized_range_keeps_the_tombstones_of_a_young_cursor() {
+    let restore_tombstone = |index: u64| {
+        let tombstone = epochkv_kv::RestoredRecord::Key { value: None, version: 10 };
+        let key = format!("a/{index:03}{}", "x".repeat(1_000));
+        send_write(4_000 + 10 * index, key, Operation::Restore(Box::new(tombstone)))
+    };
+    let script = [
+        (0..200).flat_map(restore_tombstone).collect(),
+        start_watcher(
+            "a/",
+            1,
+            [(3_000, Disconnect), (15_000, Connect(NodeId(3))), (16_000, Continue)],
+        ),
+    ];
+    let mut scenario = create_idle_scenario(LEADER, &script);
+    (scenario.settings.horizon_interval_ms, scenario.settings.max_range_bytes) = (1_000, 100_000);
+    let counters = run_passing_scenario(scenario).load_counters;
+    assert_eq!(counters.get_count("sim_watch_expired"), 0);
+    assert_ne!(counters.get_count("sim_cause_split"), 0);
+}
