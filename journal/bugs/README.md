@@ -156,6 +156,15 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [Repeated imports of the same keys add nearly empty ranges](import-export/repeated-import-adds-ranges.md) | Open at 0.3.0 |
 | C | [Two ordinary CSV files were imported with a wrong key or value](import-export/csv-mark-and-shifted-row.md) | Fixed |
 
+## local-reads
+
+| Class | Bug | State |
+|---|---|---|
+| A | [A detected step was forgotten at chronyd's next update](local-reads/chrony-bound-trusted-after-step.md) | Fixed |
+| A | [A wrong region was detected only beyond its second-shortest delay](local-reads/wrong-region-needs-two-peers.md) | Fixed |
+| A | [One fast host stayed undetected if its neighbor probed first](local-reads/fast-host-stays-undetected.md) | Fixed |
+| A | [Releases, scripts, refusals and backups relied on the clocks](local-reads/writes-rest-on-local-reads.md) | Fixed |
+
 ## network
 
 | Class | Bug | State |
@@ -450,6 +459,7 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | B | [Watchers that stopped reading got the reading ones disconnected](watches/stalled-watchers-fill-client-buffers.md) | Fixed |
 | C | [A node refused watches from 9,800, and then disconnected the running ones](watches/idle-watches-count-as-stalled.md) | Fixed |
+| C | [A range purged seconds-old tombstones although no node was full](watches/oversized-range-purges-young-tombstones.md) | Fixed |
 | C | [A watch skipped versions of a healthy range, because its session ended](watches/session-ends-without-replica-failure.md) | Fixed |
 | C | [A watch skipped versions when its range switched twice within the delay of one link](watches/copy-replaces-voter-behind-slow-link.md) | Fixed |
 | C | [One emptied node ended a running watch during an outage](watches/emptied-node-ends-watch.md) | Fixed |
