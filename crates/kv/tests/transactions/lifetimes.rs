@@ -342,6 +342,37 @@ fn addition_behind_an_undecided_expiry_has_no_early_vote() {
 }
 
 #[test]
+fn unconditional_write_votes_early_unless_the_key_may_be_a_hold() {
+    let find_last_vote = |mut store: Store, operations: [Operation; 2]| {
+        (1..)
+            .zip(operations)
+            .for_each(|(stamp, operation)| queue_part(&mut store, stamp, operation));
+        let queue = store.copy_queue(KEY.as_bytes());
+        evaluate_queue(&queue, |_| AttemptKnowledge::Undecided).last().unwrap().vote
+    };
+    for write in [create_plain_put(), create_put(Expiry::from_ttl_ms(500)), DeleteIfPresent.into()]
+    {
+        let vote = find_last_vote(Store::new(0), [create_plain_put(), write.clone()]);
+        assert_eq!(vote, Some(Vote::Yes), "{write:?}");
+        let vote = find_last_vote(Store::new(0), [create_hold("hold"), write.clone()]);
+        assert_eq!(vote, None, "{write:?} behind the creation of a hold");
+        let mut store = Store::new(0);
+        execute_operation(&mut store, KEY, "create", create_hold("hold"));
+        let vote = find_last_vote(store, [return_hold("hold", None), write.clone()]);
+        assert_eq!(vote, None, "{write:?} behind the release of a hold");
+    }
+    let conditional_put =
+        Operation::Put { value: "1".into(), condition: Condition::Absent, returns_previous: false };
+    for write in [conditional_put, Operation::Delete { condition: Condition::Always }] {
+        assert_eq!(
+            find_last_vote(Store::new(0), [create_plain_put(), write.clone()]),
+            None,
+            "{write:?}"
+        );
+    }
+}
+
+#[test]
 fn index_follows_the_records_through_copies_deltas_and_splits() {
     let (mut store, mut follower) = (Store::new(0), Store::new(0));
     let keys = Vec::from_iter((0..1000).map(|index| format!("key-{index:04}")));
