@@ -169,13 +169,25 @@ impl NodeContext {
     }
 
     /// Like [`Self::select_next_hop`], but takes a longer path if the relays of the shortest ones have failed.
-    pub fn select_hop_or_detour(&self, target: NodeId, rotation: usize) -> Option<NodeId> {
-        // Neighborhood is not symmetric, so a link that `target` has opened may be the only path to it.
+    pub fn select_hop_or_detour(&self, path: &RelayPath) -> Option<NodeId> {
+        // Neighborhood is not symmetric, so a link that the target has opened may be the only path to it.
         let is_linked =
             |&node: &NodeId| self.links.find_peer(node).is_some_and(|peer| peer.is_reachable());
-        self.select_next_hop(target, rotation)
-            .or(Some(target).filter(is_linked))
-            .or_else(|| self.overlay.select_detour(rotation, &self.links))
+        self.select_next_hop(path.target, path.rotation.into())
+            .or(Some(path.target).filter(is_linked))
+            .or_else(|| self.overlay.select_detour(path, &self.links))
+    }
+
+    /// Returns a relay for a `path` whose target this node suspects, because only their link may have failed. A node that
+    /// shares a range with the target is best, since it has an open link to it.
+    fn select_bypass(&self, path: &RelayPath) -> Option<NodeId> {
+        let members =
+            self.iter_assigned_routes(path.target).next().map_or(&[][..], |route| &route.nodes);
+        let relays = Vec::from_iter(members.iter().copied().filter(|&node| {
+            self.is_usable_peer(node) && self.select_next_hop(node, 0) == Some(node)
+        }));
+        let relay = usize::from(path.rotation).checked_rem(relays.len()).map(|index| relays[index]);
+        relay.or_else(|| self.overlay.select_detour(path, &self.links))
     }
 
     /// Returns the path of a new message to `target`.
@@ -333,9 +345,13 @@ impl NodeContext {
 
     /// Returns the next node of `path` and counts that hop, unless the path has ended or that node is unusable.
     pub fn advance_relay_path(&mut self, path: &mut RelayPath) -> Option<NodeId> {
-        let node = self.select_hop_or_detour(path.target, path.rotation.into());
-        let node =
-            node.filter(|&node| path.remaining_hop_count > 0 && self.is_usable_peer(node))?;
+        let mut node = self.select_hop_or_detour(path)?;
+        if self.links.is_suspected(node) && !self.is_lost(node) && path.remaining_hop_count > 1 {
+            node = self.select_bypass(path)?;
+        }
+        if path.remaining_hop_count == 0 || !self.is_usable_peer(node) {
+            return None;
+        }
         path.remaining_hop_count -= 1;
         self.links.monitor_peer(node, self.get_time_us());
         Some(node)

@@ -13,10 +13,11 @@ use epochkv_control::{Directory, NodeState};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::format::RelayPath;
 use crate::network::Links;
 
-/// The most links that a message crosses: one to another region, two in its grid, and one around a failed relay.
-pub(crate) const MAX_HOP_COUNT: u8 = 4;
+/// The most links that a message crosses: one to another region, two in its grid, and three of detours.
+pub(crate) const MAX_HOP_COUNT: u8 = 6;
 /// A cluster of at most this many rows is a full mesh.
 const MAX_FULL_MESH_ROW_COUNT: usize = 3;
 
@@ -103,9 +104,28 @@ impl Overlay {
             .or_else(|| select_responsive([counterpart].into_iter(), rotation, links))
     }
 
-    /// Returns any neighbor that answers, for a target without a next hop. Its own paths lead through other relays.
-    pub fn select_detour(&self, rotation: usize, links: &Links) -> Option<NodeId> {
-        select_responsive(self.neighbors.iter().copied(), rotation, links)
+    pub fn has_responsive_neighbor(&self, links: &Links) -> bool {
+        self.neighbors.iter().any(|&node| is_responsive(node, links))
+    }
+
+    /// Returns a neighbor that answers, for a `path` whose next hop has failed.
+    ///
+    /// A neighbor in this region has other relays, but shares a partition between two regions. One in another region avoids
+    /// that partition, but usually has the same relay. This node cannot tell the two faults apart, so the detours of a
+    /// message alternate between the two kinds. A target in this region needs no other region.
+    pub fn select_detour(&self, path: &RelayPath, links: &Links) -> Option<NodeId> {
+        let is_preferred = |node: &NodeId| {
+            let Some(grid) = &self.grid else { return true };
+            if grid.is_in_own_region(path.target) {
+                return grid.is_in_own_region(*node);
+            }
+            grid.is_in_own_region(*node) == path.remaining_hop_count.is_multiple_of(2)
+        };
+        // The hop count varies the choice, so that two nodes do not return the message to each other until it is dropped.
+        let rotation = usize::from(path.rotation) + usize::from(path.remaining_hop_count / 2);
+        let neighbors = self.neighbors.iter().copied();
+        select_responsive(neighbors.clone().filter(is_preferred), rotation, links)
+            .or_else(|| select_responsive(neighbors, rotation, links))
     }
 
     /// Returns whether the neighbors and this node have `replica_count` clocks, so that a minority of wrong ones has no
@@ -174,6 +194,10 @@ impl Grid {
         let counterparts =
             iter_others(region_index, self.regions.len()).map(|index| self.get_counterpart(index));
         column.chain(row).map(|index| nodes[index]).chain(counterparts).collect()
+    }
+
+    fn is_in_own_region(&self, node: NodeId) -> bool {
+        self.slots.get(&node).is_some_and(|slot| slot.region_index == self.own_slot.region_index)
     }
 
     /// Returns this node's neighbor in another region.

@@ -9,7 +9,7 @@ use crate::format::{Envelope, PeerMessage, RelayPath, RelayedMessage};
 /// Sends `message` to `target`, or drops it if every neighbor has failed.
 pub(super) fn send_to_node(target: NodeId, message: RelayedMessage, context: &mut NodeContext) {
     let path = context.create_relay_path(target);
-    let is_direct = match context.select_hop_or_detour(target, path.rotation.into()) {
+    let is_direct = match context.select_hop_or_detour(&path) {
         Some(node) => node == target,
         // All neighbors in an old node list may have left the cluster.
         None => context.get_config().seeds.contains(&target),

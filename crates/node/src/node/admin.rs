@@ -316,7 +316,7 @@ impl Node {
 
     /// Returns whether a neighbor in the overlay may answer. Otherwise the node may also dial its seeds.
     pub fn has_responsive_neighbor(&self) -> bool {
-        self.context.get_overlay().select_detour(0, &self.context.links).is_some()
+        self.context.get_overlay().has_responsive_neighbor(&self.context.links)
     }
 
     /// Returns the state of the node.

@@ -115,7 +115,7 @@ fn select_relay_hop(path: RelayPath, context: &NodeContext) -> Option<NodeId> {
     if path.remaining_hop_count == 0 || !context.is_usable_peer(path.target) {
         return None;
     }
-    let node = context.select_hop_or_detour(path.target, path.rotation.into())?;
+    let node = context.select_hop_or_detour(&path)?;
     (!context.links.is_unresponsive(node)).then_some(node)
 }
 
@@ -396,11 +396,11 @@ impl RequestRouter {
         let find_hop = |target| {
             let rotation = count_attempts(target);
             let shortest = context.select_next_hop(target, rotation);
-            let node = shortest.or_else(|| context.select_hop_or_detour(target, rotation))?;
-            let is_unresponsive = context.links.is_unresponsive(target);
-            let cost = (is_unresponsive, rotation, shortest.is_none(), get_preference(target));
             let path =
                 RelayPath { target, remaining_hop_count: MAX_HOP_COUNT, rotation: rotation as u8 };
+            let node = shortest.or_else(|| context.select_hop_or_detour(&path))?;
+            let is_unresponsive = context.links.is_unresponsive(target);
+            let cost = (is_unresponsive, rotation, shortest.is_none(), get_preference(target));
             Some((cost, (node, path)))
         };
         let hops = nodes.iter().copied().filter(may_serve).filter_map(find_hop);
