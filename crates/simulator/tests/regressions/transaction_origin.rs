@@ -26,7 +26,7 @@ const DELMORA_ROUND_TRIPS_MS: [[u64; 5]; 5] = [
     [198, 282, 90, 309, 0],
 ];
 
-fn create_transaction(
+pub fn create_transaction(
     request_id: impl Into<Bytes>,
     operations: impl IntoIterator<Item = (impl Into<Bytes>, Operation)>,
 ) -> Transaction {
@@ -39,7 +39,7 @@ fn create_transaction(
     Transaction { request_id: request_id.into(), operations, returns_values: false }
 }
 
-fn create_put(value: impl Into<Bytes>) -> Operation {
+pub fn create_put(value: impl Into<Bytes>) -> Operation {
     Operation::Put { value: value.into(), condition: Condition::Always, returns_previous: false }
 }
 
@@ -48,7 +48,7 @@ fn send_transaction(time_ms: u64, node: u32, transaction: Transaction) -> Script
 }
 
 /// Sends a transaction that adds 1 to `LEG` and to `RECORD` at each of `times_ms`, through each of `nodes`.
-fn send_increments(times_ms: impl Iterator<Item = u64>, nodes: &[u32]) -> Script {
+pub fn send_increments(times_ms: impl Iterator<Item = u64>, nodes: &[u32]) -> Script {
     let send_increment = |time_ms, node| {
         let operations = [LEG, RECORD].map(|key| (key, create_addition(1)));
         send_transaction(time_ms, node, create_transaction(format!("{time_ms}-{node}"), operations))
@@ -70,11 +70,12 @@ fn list_results(report: &RunReport) -> Vec<&TransactionResult> {
 
 /// Returns the longest latency of the scripted requests from `start_ms` on. Each must have a result.
 #[track_caller]
-fn find_max_latency_ms(report: &RunReport, start_ms: u64) -> u64 {
+pub fn find_max_latency_ms(report: &RunReport, start_ms: u64) -> u64 {
     let requests =
         report.scripted_requests.iter().filter(|request| request.time_us >= start_ms * 1000);
-    let latencies_us = requests
-        .map(|request| request.latency_us.unwrap_or_else(|| panic!("{request:?} has no result")));
+    let latencies_us = requests.map(|request| {
+        request.latency_us.unwrap_or_else(|| panic!("Liveness at {request:?}: no result"))
+    });
     latencies_us.max().expect("the script has such a request") / 1000
 }
 

@@ -10,6 +10,7 @@ use epochkv_node::{CopyRequest, NodeStatus, Refusal, Request, Response};
 use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
 
 use super::scripts::*;
+use super::transaction_origin::create_transaction;
 
 /// Its range is the first. It starts with 10 units.
 pub const LEG: &str = "a-leg";
@@ -60,6 +61,7 @@ impl Cluster {
                 write_key(LEG, "capacity", create_addition(10)),
                 |_| true,
             ),
+            (1..=6).flat_map(confirm_proposers).collect(),
         ];
         Scenario {
             replica_count: 3,
@@ -84,6 +86,12 @@ impl Cluster {
         ]
         .concat()
     }
+}
+
+/// Reads a key of each range through `node`, which then sends its parts at [`BOOKING_MS`] without a query for proposers.
+fn confirm_proposers(node: u32) -> Script {
+    let read = create_transaction("", ["a-probe", "z-probe"].map(|key| (key, Operation::Get)));
+    create_script(BOOKING_MS - 400, Action::SendOnce(NodeId(node), Request::Transaction(read)))
 }
 
 pub fn create_addition(delta: i64) -> Operation {

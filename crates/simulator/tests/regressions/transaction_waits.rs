@@ -1,0 +1,111 @@
+//! The waits in a key's queue: they end with the load that has caused them, and do not spread to other keys.
+
+use std::ops::Range;
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_kv::{Condition, Operation};
+use epochkv_node::Request;
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
+
+use super::scripts::*;
+use super::transaction_origin::{create_put, create_transaction, find_max_latency_ms};
+use super::transaction_recovery::{BOOKING_MS, Cluster, LEG, RECORD, create_booking};
+
+const BURST_MS: Range<u64> = 21_000..25_000;
+
+/// Returns a put whose vote needs the outcome of each earlier part on its key.
+fn create_conditional_put() -> Operation {
+    Operation::Put { value: "1".into(), condition: Condition::Present, returns_previous: false }
+}
+
+fn write_keys(time_us: u64, node: u32, keys: [String; 2], operation: &Operation) -> (u64, Action) {
+    let operations = keys.map(|key| (key, operation.clone()));
+    let transaction = create_transaction(format!("{time_us}-{node}"), operations);
+    (time_us, Action::SendMeasured(NodeId(node), Request::Transaction(transaction)))
+}
+
+/// Runs 500 transactions per second with `operation` on two keys, and one more 2 s after their end. An exchange of votes
+/// takes 10 ms, so the keys decide 100 dependent transactions per second.
+fn run_burst(operation: &Operation) -> RunReport {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let write_hot_keys = |(index, time_ms): (u32, u64)| {
+        write_keys(time_ms * 1000, index % 6 + 1, [LEG, RECORD].map(String::from), operation)
+    };
+    let times_ms = BURST_MS.step_by(2).chain([BURST_MS.end + 2_000]);
+    let script =
+        [send_put(BOOKING_MS, 1, RECORD, 1), (0..).zip(times_ms).map(write_hot_keys).collect()];
+    run_passing_scenario(Scenario {
+        has_follow_up_reads: false,
+        ..cluster.create_scenario(&script)
+    })
+}
+
+#[test]
+fn unconditional_puts_on_two_hot_keys_wait_for_no_outcome() {
+    let latency_ms = find_max_latency_ms(&run_burst(&create_put("1")), BURST_MS.start + 1_000);
+    assert!(latency_ms < 250, "Liveness at the end: latency_ms {latency_ms}");
+}
+
+#[test]
+fn backlog_of_conditional_puts_ends_with_its_burst_and_the_excess_is_refused_definitely() {
+    let report = run_burst(&create_conditional_put());
+    let latency_ms = find_max_latency_ms(&report, BURST_MS.end);
+    assert!(latency_ms < 500, "Liveness at the end: latency_ms {latency_ms}");
+    for name in ["sim_response_unknown", "attempt_replaced", "key_stalled"] {
+        assert_eq!(report.load_counters.get_count(name), 0, "{name}");
+    }
+    assert_ne!(report.load_counters.get_count("transaction_shed"), 0);
+}
+
+/// A booking stalls on `LEG`. Each later transaction writes `LEG` and a key of its own, which is then read.
+#[test]
+fn stalled_key_does_not_block_the_other_keys_of_later_transactions() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let node = cluster.leg_nodes[0];
+    let format_key = |time_ms| format!("b/{time_ms}");
+    let times_ms = (BOOKING_MS + 600..BOOKING_MS + 1_900).step_by(100);
+    let writes = times_ms.clone().map(|time_ms| {
+        write_keys(
+            time_ms * 1000,
+            node,
+            [LEG.into(), format_key(time_ms)],
+            &create_conditional_put(),
+        )
+    });
+    let reads = times_ms.map(|time_ms| {
+        let request = Request::Get(format_key(time_ms).into());
+        ((time_ms + 3_000) * 1000, Action::SendMeasured(NodeId(node), request))
+    });
+    let report = run_passing_scenario(cluster.create_scenario(&[
+        inject_fault(BOOKING_MS, &cluster.record_nodes, NodeFault::Pause, 12_000),
+        create_script(BOOKING_MS, Action::SendOnce(NodeId(node), create_booking())),
+        writes.chain(reads).collect(),
+    ]));
+    let latency_ms = find_max_latency_ms(&report, BOOKING_MS + 3_000);
+    assert!(latency_ms < 500, "Liveness at the end: latency_ms {latency_ms}");
+    assert_ne!(report.load_counters.get_count("key_stalled"), 0);
+}
+
+/// The parts enter the queues before an outcome is overdue, and the last ones wait for longer than an attempt's timeout.
+#[test]
+fn queued_parts_cause_no_further_attempt() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let write_hot_keys = |index: u64| {
+        let (keys, operation) = ([LEG, RECORD].map(String::from), create_conditional_put());
+        write_keys(BOOKING_MS * 1000 + index * 50, cluster.leg_nodes[0], keys, &operation)
+    };
+    let script = [
+        send_put(BOOKING_MS - 500, 1, RECORD, 1),
+        (0..280).map(write_hot_keys).collect(),
+        // The counters of the load end with the script.
+        create_script(BOOKING_MS + 5_000, Action::RecordEpoch),
+    ];
+    let scenario = Scenario { has_follow_up_reads: false, ..cluster.create_scenario(&script) };
+    let report = run_passing_scenario(scenario);
+    assert_eq!(report.load_counters.get_count("attempt_replaced"), 0, "Liveness at the end");
+    let latency_us = report.scripted_requests.iter().filter_map(|request| request.latency_us).max();
+    assert!(
+        latency_us > Some(1_800_000),
+        "latency_us {latency_us:?} is too short for a replacement"
+    );
+}
