@@ -432,7 +432,9 @@ impl<'a> Connection<'a> {
         match self.resend_guard.find_arrival_time().or(self.input_delay.find_arrival_time()) {
             Some(arrival_time) => {
                 // The replies up to the write may have left, while the client awaits the others.
-                if self.input_deadline.has_write_without_id() {
+                if self.input_deadline.has_write_without_id()
+                    || self.resend_guard.find_arrival_time().is_some()
+                {
                     self.pipeline.advance_deadlines();
                 }
                 self.pipeline.push_delayed_task(task, version, arrival_time, now);

@@ -10,6 +10,7 @@ use super::arguments::{CommandError, Keyword, parse_integer_argument, quote_argu
 use super::catalog::{COMMANDS, Specification};
 use super::pattern::Pattern;
 use super::reply::{Reply, Version};
+use super::resend_guard::ClientLibrary;
 
 /// The version whose semantics the commands follow. Clients enable features by it.
 pub const REDIS_VERSION: &str = "8.8.0";
@@ -62,8 +63,7 @@ pub struct ClientState {
     expects_other_cluster: bool,
     /// The database of the latest `SELECT` that a Redis with its defaults would have accepted. Only 0 has keys.
     pub database_index: i64,
-    /// Whether the client has named its library as go-redis; see [`crate::resend_guard`].
-    pub resends_pipelines: bool,
+    pub library: ClientLibrary,
 }
 
 type CommandResult = Result<Reply, CommandError>;
@@ -80,7 +80,7 @@ impl ClientState {
             cluster_id,
             expects_other_cluster: false,
             database_index: 0,
-            resends_pipelines: false,
+            library: ClientLibrary::Unknown,
         }
     }
 
@@ -227,7 +227,7 @@ impl ClientState {
             ("setname", [name]) => self.set_name(name).map(|()| Reply::OK),
             ("setinfo", [attribute, value]) => {
                 if attribute.eq_ignore_ascii_case(b"lib-name") {
-                    self.resends_pipelines = value.starts_with(b"go-redis");
+                    self.library = ClientLibrary::from_name(value);
                 }
                 Ok(Reply::OK)
             }

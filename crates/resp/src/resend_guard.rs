@@ -6,6 +6,8 @@
 //! the time is for the admitted commands, and for the errors.
 //!
 //! It sends a pipeline only after all replies to the previous one. Other libraries stream commands, and have no such timeout.
+//! A pause of the network between two commands looks like the end of a pipeline, so a write also counts for the following
+//! pipelines, until both timeouts of its own have passed.
 
 use std::time::{Duration, Instant};
 
@@ -13,11 +15,43 @@ use std::time::{Duration, Instant};
 pub const CUT_OFF: &str =
     "go-redis would resend a pipeline that takes this long; split it, or use ONCE";
 
+/// What a connection's commands show about its library.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ClientLibrary {
+    #[default]
+    Unknown,
+    /// It has sent `hello` in lower case, and only commands of a handshake since.
+    GoRedisOrIoredis,
+    GoRedis,
+    Other,
+}
+
+impl ClientLibrary {
+    /// Returns the library that has `name` in `CLIENT SETINFO`.
+    pub fn from_name(name: &[u8]) -> Self {
+        if name.starts_with(b"go-redis") { Self::GoRedis } else { Self::Other }
+    }
+
+    /// Notes a command's `name` as it was sent. go-redis 9 need not send `CLIENT SETINFO`, but always starts with `hello`.
+    /// ioredis does too, and ends its handshake with `info`.
+    pub fn record_command_name(&mut self, name: &[u8]) {
+        *self = match (*self, name) {
+            (Self::Unknown, b"hello") => Self::GoRedisOrIoredis,
+            (Self::GoRedisOrIoredis, b"auth" | b"client" | b"readonly" | b"select") => return,
+            (Self::GoRedisOrIoredis, b"info") => Self::Other,
+            (Self::GoRedisOrIoredis, _) => Self::GoRedis,
+            _ => return,
+        };
+    }
+}
+
 /// The default value is that of a connection without a pipeline.
 #[derive(Debug, Default)]
 pub struct ResendGuard {
     started_at: Option<Instant>,
     has_write_without_id: bool,
+    /// The start of the latest pipeline that has itself had a write without a request ID.
+    write_started_at: Option<Instant>,
     /// Whether the further commands of the pipeline are refused.
     is_cut_off: bool,
     /// Whether all commands that have reached the socket are answered.
@@ -31,13 +65,17 @@ impl ResendGuard {
         let may_continue = self.is_cut_off
             && self.started_at.is_some_and(|start| now < start + request_timeout * 3 / 4);
         if std::mem::take(&mut self.is_answered) && !may_continue {
-            *self = Self::default();
+            let write_started_at =
+                self.write_started_at.filter(|&start| now < start + request_timeout * 3 / 2);
+            let has_write_without_id = write_started_at.is_some();
+            *self = Self { has_write_without_id, write_started_at, ..Self::default() };
         }
         self.started_at.get_or_insert(now);
     }
 
     /// Notes a write without a request ID. Returns the start of the pipeline, if it has had none.
     pub fn record_write_without_id(&mut self) -> Option<Instant> {
+        self.write_started_at = self.started_at;
         self.started_at.filter(|_| !std::mem::replace(&mut self.has_write_without_id, true))
     }
 

@@ -12,6 +12,7 @@ use super::catalog::{Handler, Specification};
 use super::handshake::{ClientState, SessionCommand};
 use super::reads::ReadCommand;
 use super::reply::{Reply, Version};
+use super::resend_guard::ClientLibrary;
 use super::scan::parse_scan;
 use super::scripts::{ScriptCommand, is_flush};
 use super::several_keys::TransactionCommand;
@@ -66,7 +67,7 @@ impl<'a> Session<'a> {
 
     /// Returns whether the client's library sends a whole pipeline again after a timeout.
     pub fn resends_pipelines(&self) -> bool {
-        self.client.resends_pipelines
+        self.client.library == ClientLibrary::GoRedis
     }
 
     /// Returns the memory of the watched keys and of the commands since `MULTI`.
@@ -76,6 +77,7 @@ impl<'a> Session<'a> {
 
     /// Handles `command`: a name and its arguments.
     pub fn handle_command(&mut self, command: &[Bytes]) -> Action {
+        self.client.library.record_command_name(&command[0]);
         let was_open = self.transaction.is_open();
         match Keyword::new(&command[0]).as_str() {
             "quit" => Action::Close(Reply::OK),

@@ -17,11 +17,22 @@ A script that emulates those timeouts and resends sent `SET`s to five nodes of a
 | 400,000 | Not run | 1 attempt: sent in 2.3 s and read in 0.2 s, 213,237 applied |
 | 1,000,000 | 4 attempts; the first key had version 3 | 1 attempt: sent in 2.6 s and read in 0.6 s, 214,602 applied, version 1 |
 
-**Remaining.** go-redis before 9.2, or with `DisableIdentity`, sends no name; `long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s` is expected to fail. No server can help a pipeline that takes 3 s merely to transfer.
+**Without a name.** go-redis before 9.2, or with `DisableIdentity`, sends no `CLIENT SETINFO`. Version 9 starts with `hello` in lower case, as the error in [a user's report](https://github.com/redis/go-redis/issues/2170) shows, so the node takes that for go-redis.
+ioredis 6 starts alike, and is told apart by its name, or by the `info` of its ready check. With both switched off it is mistaken, which costs refusals and no data. A go-redis without a name whose first command is `INFO` is missed. `go_redis_9_is_recognized_without_its_name` tests these handshakes, but the real library has not run.
+
+**Remaining.** go-redis 8 has no handshake; `long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s` is expected to fail. These designs were rejected without being built:
+
+| Design | Why not |
+|---|---|
+| Guard every unnamed client whose commands are in lower case | ioredis without its ready check sends the same bytes. Its shared connection is never idle, and would get refusals every 2 s. |
+| Recognize the resend by a hash of its first commands | It can reach another node, or arrive before the first connection's close, and a program may repeat a pipeline on purpose. |
+| Close the connection before 3 s | go-redis resends after that too. |
+
+No server can help a pipeline that takes 3 s merely to transfer.
 
 ## Record
 
 - Class: A
 - State: Partly fixed
 - Test: `long_pipeline_of_go_redis_with_a_write_without_an_id_is_answered_within_3_s`
-- Cost of the fix: Such a pipeline is cut off after 2 s, also with longer client timeouts, and its connection refuses commands for up to 1 s more. Each go-redis round trip has one more `ioctl`.
+- Cost of the fix: Such a pipeline is cut off after 2 s, also with longer client timeouts, and its connection refuses commands for up to 1 s more. Each go-redis round trip has one more `ioctl`. ioredis 6 without both its name and its ready check gets those refusals too.

@@ -411,7 +411,53 @@ async fn long_pipeline_of_go_redis_with_a_write_without_an_id_is_answered_within
     }
 }
 
-/// A known issue: go-redis before 9.2, or with `DisableIdentity`, looks like a client that streams a bulk load.
+/// The first part ends between two commands, and is answered before the second one arrives.
+#[tokio::test(start_paused = true)]
+async fn pause_in_a_pipeline_of_go_redis_keeps_its_write_without_an_id() {
+    let mut connection = TestConnection::with_command_limit(10);
+    run_pipeline(&mut connection, "CLIENT SETINFO LIB-NAME go-redis\r\n").await;
+    let reads: String = (0..150).map(|index| format!("GET {index}\r\n")).collect();
+    let (_, first_duration) = run_pipeline(&mut connection, "SET a 1\r\n").await;
+    let (_, second_duration) = run_pipeline(&mut connection, "GET a\r\n").await;
+    let duration = first_duration + second_duration + run_pipeline(&mut connection, &reads).await.1;
+    assert!(duration < Duration::from_secs(3), "go-redis resends after {duration:?}");
+
+    // Both timeouts of the write's pipeline have passed by then.
+    connection.run_connection(Duration::from_secs(4)).await;
+    let (codes, _) = run_pipeline(&mut connection, &reads).await;
+    assert!(codes.iter().all(|code| code == "$-1"), "{codes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_read_after_a_pause_in_a_pipeline_of_go_redis_fails_within_3_s() {
+    let mut connection = TestConnection::new();
+    run_pipeline(&mut connection, "CLIENT SETINFO LIB-NAME go-redis\r\nSET a 1\r\n").await;
+    let _unanswered_requests = connection.submit_commands("GET b\r\n").await;
+    connection.run_connection(Duration::from_millis(2900)).await;
+    assert!(connection.has_unread_reply());
+    assert_eq!(connection.read_error_code(), "-UNAVAILABLE");
+}
+
+#[tokio::test(start_paused = true)]
+async fn go_redis_9_is_recognized_without_its_name() {
+    let writes: String = (0..150).map(|index| format!("set {index} 1\r\n")).collect();
+    for (handshake, is_cut_off) in [
+        ("hello 3", true),
+        ("hello 2\r\nselect 0\r\nclient setname a", true),
+        ("hello 3\r\nping\r\ninfo", true),
+        ("hello 3\r\nclient SETINFO LIB-NAME ioredis", false),
+        ("hello 3\r\nselect 0\r\ninfo", false),
+        ("HELLO 3", false),
+    ] {
+        let mut connection = TestConnection::with_command_limit(10);
+        connection.submit_commands(&format!("{handshake}\r\nclient id\r\nping end\r\n")).await;
+        while connection.read_line() != "end\r\n" {}
+        let (_, duration) = run_pipeline(&mut connection, &writes).await;
+        assert_eq!(duration < Duration::from_secs(3), is_cut_off, "{handshake}: {duration:?}");
+    }
+}
+
+/// A known issue: go-redis before 9 has no handshake, and looks like a client that streams a bulk load.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "go-redis resends the pipeline")]
 async fn long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s() {
