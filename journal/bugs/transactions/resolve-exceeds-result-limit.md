@@ -10,7 +10,7 @@ Found by an independent test of transactions, by a model.
 
 **Cost.** None.
 
-**Test.** `resolved_transaction_omits_values_above_the_result_limit`.
+**Test.** `resolved_transaction_omits_values_above_the_result_limit`, and `resolve_omits_values_above_the_result_limit` for `RESOLVE`.
 
 ## Record
 

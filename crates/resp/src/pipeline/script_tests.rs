@@ -362,6 +362,45 @@ async fn conflict_under_once_continues_with_the_derived_id() {
         unreachable!()
     };
     assert_eq!(commit.request_id, derive_next_id(&derive_next_id(&"id".into())));
+
+    let (mut client, mut store) = (TestClient::new(&state), Store::new(0));
+    put_value(&mut store, "10", "initial");
+    client.send_commands(&[&format!("ONCE id {INCREMENT}")]);
+    let mut expected_id = Bytes::from("id");
+    // The last put is a duplicate, so the third commit has no conflict.
+    for value in ["20", "30", "30"] {
+        let request = wait_for_commit(&state, &mut store).await;
+        assert_eq!(request.get_commit().request_id, expected_id);
+        expected_id = derive_next_id(&expected_id);
+        put_value(&mut store, value, value);
+        request.2.send(request.1, execute_request(&mut store, &request.0));
+    }
+    assert_eq!(client.wait_for_replies().await, ":31 ");
+    assert_eq!(store.get(b"a").value, Some("31".into()));
+}
+
+/// The record has a repeated value only once.
+#[tokio::test]
+async fn resolve_omits_values_above_the_result_limit() {
+    let state = create_state();
+    let value: &str = "v".repeat(epochkv_kv::MAX_VALUE_SIZE).leak();
+    for (get_count, expected_count) in [(8, 8), (9, 0)] {
+        let (mut client, mut store) = (TestClient::new(&state), Store::new(0));
+        put_value(&mut store, value, "initial");
+        let delete = Operation::Delete { condition: epochkv_kv::Condition::Always };
+        let operations = vec![Operation::Get; get_count].into_iter().chain([delete]);
+        let operations = operations.map(|operation| epochkv_kv::TransactionOperation {
+            key: "a".into(),
+            operation,
+            is_required: true,
+        });
+        let (request_id, operations) = ("id".into(), operations.collect());
+        let transaction = Transaction { request_id, operations, returns_values: true };
+        execute_request(&mut store, &Request::Transaction(transaction));
+        let (reply, _) = serve_command(&mut client, &mut store, "RESOLVE a id").await;
+        assert_eq!(reply.matches("applied").count(), get_count + 2);
+        assert_eq!(reply.matches(&format!("${} v", value.len())).count(), expected_count);
+    }
 }
 
 #[tokio::test]
