@@ -16,7 +16,7 @@ the results, and a key that shows how far the script has run. 0.4.0 fails 23 of 
 | Conversions that C leaves undefined | No effect | Copying x86's results, which Redis on ARM does not give |
 | Read-only libraries | Empty tables, and guards on raw access | Userdata, whose `type` differs and on which `pairs` is an ordinary error. A copy for each run, which would accept assignments. |
 | The digits of a number | `lexical-write-float` with `compact`: equal on 16,000 numbers | The standard library, which is not Grisu2. `dtoa` is, but gave `5.0000000000000009e-25` for Redis's `5.0000000000000005e-25`. |
-| Slow instructions | A thread lowers the hook's count to 1 every millisecond, through `unsafe` | A hook at every instruction, which would slow every script. A count that follows the memory, which can grow to its limit between two hooks. Neither was built. |
+| Slow instructions | A thread lowers the hook's count to 1 every millisecond, and enables it for calls. That is `unsafe`, and an accepted data race. | A hook at every instruction, which would slow every script. A count that follows the memory, which can grow to its limit between two hooks. Neither was built. |
 | Many connections of one reader | One turn and separate rounds for each read token | Separate threads for `EVAL_RO`, on which one reader still stalls the others. Rounds for each write token, which would conflict with each other. |
 
 The timer was wrongly taken for the whole fix. A probe of the remaining C functions then showed that `math.max` of 7,000 references to one

@@ -41,7 +41,8 @@ return describe({results, list}, 0)
 # The only reasons for which a generated call may be refused.
 REFUSAL = re.compile(
     rb"-ERR .*(malformed pattern|range of a 64-bit integer|max_unpack_count|max_script_|readonly"
-    rb"|is not supported|interval of 'random'|handler of 'xpcall'|nonexistent global).*no effect"
+    rb"|is not supported|interval of 'random'|handler of 'xpcall'|nonexistent global"
+    rb"|C stack overflow).*no effect"
 )
 
 NUMBERS = "0 -0 1 2 3 5 6 9 -1 -2 -9 0.5 -0.5 1.9 2.5 -1.5 5.5 '2' '2.5' '0x2' 2^32+2 1-2^32 2^53"
@@ -99,6 +100,19 @@ SIGNATURES = {
 HIDE_MESSAGE = """(function(is_success, first, ...)
   return is_success, type(first) == 'string' and #first > 9 or first, ...
 end)"""
+NESTED_GSUB = """(function()
+  local function nest(depth)
+    return depth == 0 and 'b' or (('a'):gsub('a', function() return nest(depth - 1) end))
+  end
+  return nest(%d)
+end)()"""
+FAILING_COMMANDS = ["'INCR', KEYS[1]", "'GET'", "'SET', KEYS[1], 1, 'OTHER'", "'GET', {}", ""]
+# Redis compares an option only up to its first NUL.
+NUL_COMMANDS = [
+    *("'SET', KEYS[1], 1, 'EX\\0x', 100", "'SET', KEYS[1], 1, 'NX\\0', 'GET\\0'"),
+    *("'EXPIRE', KEYS[1], 100, 'NX\\0x'", "'GETEX', KEYS[1], 'EX\\0', 100"),
+    *("'DELEX', KEYS[1], 'IFEQ\\0', 'started'", "'INCREX', KEYS[1], 'BYINT\\0', 3"),
+]
 
 
 def assert_same_or_no_effect(
@@ -185,12 +199,15 @@ def test_special_cases_are_equal_or_refused(
         *("table.setn(list, 1)", "select('#', unpack({}, 1, 7900))", "unpack(list, 2^30, 1)"),
         "redis.call('DEL', KEYS[1]), redis.call('INCRBY', KEYS[1], math.ceil(-0.5))",
         "pcall(error, setmetatable({}, {__index = {err = 'A b'}}))",
+        *(f"redis.pcall({line}).ignore_error_stats_update" for line in FAILING_COMMANDS),
+        *(f"redis.pcall({line}), redis.call('TTL', KEYS[1]) > 0" for line in NUL_COMMANDS),
+        NESTED_GSUB % 150,
     ]
     unsupported = [
         *("pairs(math)", "next(_G)", "rawset(_G, 'a', 1)", "table.insert(math, 1)"),
         *("table.foreach(redis, type)", "getmetatable(string)", "(function() KEYS = 1 end)()"),
         *("redis.acl_check_cmd('get', 'a')", "string.dump(pack)", "unpack({}, 1, 7950)"),
-        *("math.random(0, 2^31 - 1)", "xpcall(error, error)"),
+        *("math.random(0, 2^31 - 1)", "xpcall(error, error)", "pcall()", NESTED_GSUB % 250),
     ]
     refused = assert_same_or_no_effect(subject, reference, prefix, supported + unsupported)
     assert refused == unsupported

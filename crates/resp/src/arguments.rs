@@ -96,6 +96,11 @@ impl Keyword {
         Self { bytes, size }
     }
 
+    /// Converts the option of a command that writes. Redis compares it as a C string, unlike the command's name.
+    pub fn from_option(argument: &[u8]) -> Self {
+        Self::new(truncate_at_nul(argument))
+    }
+
     /// Returns the keyword, or the empty string if it is not UTF-8.
     pub fn as_str(&self) -> &str {
         str::from_utf8(&self.bytes[..self.size]).unwrap_or_default()
@@ -105,6 +110,11 @@ impl Keyword {
     pub fn to_unsupported_error(&self, reason: &'static str) -> CommandError {
         CommandError::Unsupported(self.as_str().to_ascii_uppercase(), reason)
     }
+}
+
+/// Returns the part of `text` that Redis uses where it needs a C string.
+pub fn truncate_at_nul(text: &[u8]) -> &[u8] {
+    &text[..memchr::memchr(0, text).unwrap_or(text.len())]
 }
 
 /// Parses a decimal integer as Redis does: no plus sign, leading zero, negative zero or space.

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use epochkv_kv::{Deadline, Expiry, ExpiryCondition, MAX_EXPIRY_MS};
 
-use super::arguments::{CommandError, Keyword, MAX_QUOTED_SIZE, parse_integer_argument};
+use super::arguments::{
+    CommandError, Keyword, MAX_QUOTED_SIZE, parse_integer_argument, truncate_at_nul,
+};
 
 /// The unit and the origin of a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +97,7 @@ pub fn parse_expiry_condition(options: &[Bytes]) -> Result<ExpiryCondition, Comm
     const NAMES: [&str; 4] = ["nx", "xx", "gt", "lt"];
     let mut flags = [false; 4];
     for option in options {
+        let option = truncate_at_nul(option);
         let index = NAMES.iter().position(|name| option.eq_ignore_ascii_case(name.as_bytes()));
         let text = option[..option.len().min(MAX_QUOTED_SIZE)].escape_ascii();
         flags

@@ -119,7 +119,7 @@ fn parse_set(value: &Bytes, options: &[Bytes]) -> ParsedWrite {
         (Condition::Always, false, ExpiryOption::Missing);
     let mut options = options.iter();
     while let Some(option) = options.next() {
-        let option = Keyword::new(option);
+        let option = Keyword::from_option(option);
         match (option.as_str(), &condition) {
             ("get", _) => returns_previous = true,
             ("nx", Condition::Always | Condition::Absent) => condition = Condition::Absent,
@@ -149,7 +149,7 @@ fn parse_set(value: &Bytes, options: &[Bytes]) -> ParsedWrite {
 fn parse_get_with_expiry(options: &[Bytes]) -> ParsedWrite {
     let (mut options, mut expiry_option) = (options.iter(), ExpiryOption::Missing);
     while let Some(option) = options.next() {
-        expiry_option.read_option(&Keyword::new(option), "persist", &mut options)?;
+        expiry_option.read_option(&Keyword::from_option(option), "persist", &mut options)?;
     }
     Ok(match expiry_option {
         ExpiryOption::Missing => (Operation::Get, WriteFormat::PreviousValue),
@@ -168,7 +168,7 @@ fn parse_get_with_expiry(options: &[Bytes]) -> ParsedWrite {
 fn parse_delete_condition(arguments: &[Bytes]) -> Result<Condition, CommandError> {
     let (option, expected) = match arguments {
         [] => return Ok(Condition::Always),
-        [option, expected] => (Keyword::new(option), expected),
+        [option, expected] => (Keyword::from_option(option), expected),
         _ => return Err(CommandError::ArgumentCount("delex")),
     };
     match option.as_str() {
@@ -191,7 +191,7 @@ fn parse_bounded_update(options: &[Bytes]) -> ParsedWrite {
     let (mut delta, mut min, mut max) = (None, None, None);
     let mut options = options.iter();
     while let Some(option) = options.next() {
-        let option = Keyword::new(option);
+        let option = Keyword::from_option(option);
         let field = match option.as_str() {
             "byint" => &mut delta,
             "lbound" => &mut min,

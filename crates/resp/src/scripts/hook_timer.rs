@@ -1,9 +1,11 @@
-//! Calls a running script's hook after every [`TICK_INTERVAL`], as soon as the current instruction has ended.
+//! Calls a running script's hook after every [`TICK_INTERVAL`], before the next instruction or function call.
 //!
 //! A count of instructions does not bound the time: one comparison or library call can process all of a script's memory, which
 //! takes up to 0.3 s. A hook at every instruction would slow all scripts many times over. So a thread lowers the count to 1 at
-//! each tick, and the hook restores it.
+//! each tick, and the hook restores it. One `..` instruction can call 200 metamethods, and a C function has no instructions, so
+//! a tick also enables the hook for calls.
 
+use std::ffi::c_int;
 use std::marker::PhantomData;
 use std::sync::Once;
 use std::time::Duration;
@@ -23,7 +25,7 @@ static HAS_RUNNING_STATE: Condvar = Condvar::new();
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct StatePointer(*mut ffi::lua_State);
 
-// SAFETY: another thread only calls `set_hook_count`.
+// SAFETY: another thread only calls `set_hook_triggers`, which describes its data race.
 #[allow(unsafe_code)]
 unsafe impl Send for StatePointer {}
 
@@ -37,17 +39,21 @@ pub struct HookTimer {
 struct Registration<'a>(StatePointer, PhantomData<&'a HookTimer>);
 
 impl StatePointer {
-    /// Makes the interpreter call its hook after every `count` instructions.
+    /// Makes the interpreter call its hook at the events in `mask`, and after every `count` instructions.
     ///
     /// # Safety
     ///
     /// The interpreter must be open.
     #[allow(unsafe_code)]
-    unsafe fn set_hook_count(self, count: u32) {
-        // SAFETY: Lua permits `lua_sethook` during a run. It only stores four aligned fields, and the hook and the mask keep
-        // their values. If the interpreter overwrites the count, the next tick repeats the call.
+    unsafe fn set_hook_triggers(self, mask: c_int, count: u32) {
+        // SAFETY: on the timer thread this is a data race, which C leaves undefined: Lua permits an asynchronous `lua_sethook`
+        // only as from a signal handler, and the interpreter reads these fields and decrements the count without atomics.
+        // The race is accepted for the source of Lua 5.1.5, and needs a review for any other. That function only stores four
+        // aligned fields of at most a word, and any mix of old and new values is valid: the hook is unchanged, each mask has
+        // `LUA_MASKCOUNT`, and each stored count is positive. The next tick repeats a store that the interpreter overwrites.
         unsafe {
-            ffi::lua_sethook(self.0, ffi::lua_gethook(self.0), ffi::LUA_MASKCOUNT, count as i32)
+            let hook = ffi::lua_gethook(self.0);
+            ffi::lua_sethook(self.0, hook, mask | ffi::LUA_MASKCOUNT, count as c_int)
         };
     }
 }
@@ -70,7 +76,7 @@ impl HookTimer {
         let state = StatePointer(lua.state());
         lua.set_hook(HookTriggers::new().every_nth_instruction(HOOK_INTERVAL), move |_, _| {
             // SAFETY: the interpreter is calling this hook.
-            unsafe { state.set_hook_count(HOOK_INTERVAL) };
+            unsafe { state.set_hook_triggers(0, HOOK_INTERVAL) };
             hook().map(|()| VmState::Continue)
         })?;
         Ok(Self { _lua: lua.clone(), state })
@@ -92,7 +98,7 @@ fn run_ticks() {
         let mut states = RUNNING_STATES.lock();
         for state in states.iter() {
             // SAFETY: a `Registration` borrows the `HookTimer` that keeps `state` open, and needs this lock to end.
-            unsafe { state.set_hook_count(1) };
+            unsafe { state.set_hook_triggers(ffi::LUA_MASKCALL, 1) };
         }
         if states.is_empty() {
             HAS_RUNNING_STATE.wait(&mut states);

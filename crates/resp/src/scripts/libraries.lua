@@ -1,7 +1,8 @@
 -- Returns the tables `string`, `table` and `math` of a script, its `unpack`, and helpers for `sandbox.lua`.
 --
--- The time limit is a hook that runs only between Lua instructions, so each C function whose time the memory limit does not
--- bound is replaced here. A replacement converts its arguments, and raises errors, exactly where the one in Redis does.
+-- The time limit is a hook that runs only between Lua instructions and at calls, so each C function whose time the memory limit
+-- does not bound is replaced here.
+-- A replacement converts its arguments, and raises errors, exactly where the one in Redis does.
 -- Anything else that it cannot do ends the script without effect, through `host.abort`.
 local host = ...
 local error, pcall, select, type, tonumber, rawget, rawset = error, pcall, select, type, tonumber, rawget, rawset
@@ -76,7 +77,10 @@ local function limit_argument_size(library, name)
     end
     -- An error gets the function's name and the script's line, as it does without this wrapper.
     local is_success, result = pcall(original, ...)
-    if not is_success then
+    if not is_success and type(result) ~= "string" then
+      -- The hook has ended the script.
+      error(result, 0)
+    elseif not is_success then
       error(string.gsub(result, "to '%?'", "to '" .. name .. "'"), result == "not enough memory" and 0 or 2)
     end
     return result
@@ -175,7 +179,12 @@ function safe_string.gsub(subject, pattern, replacement, max_count)
   pattern, is_anchored = split_anchor(pattern)
   local function create_replacement(whole_match, ...)
     if type(replacement) == "function" then
-      return replacement(...) or whole_match
+      -- As in Redis, each nested callback takes a level of the C stack, which has 200.
+      local is_success, result = pcall(replacement, ...)
+      if not is_success then
+        error(result, 0)
+      end
+      return result or whole_match
     elseif type(replacement) == "table" then
       return replacement[(...)] or whole_match
     end
@@ -244,7 +253,7 @@ function safe_table.remove(list, index)
   end
 end
 
--- The C functions below get a Lua callback, because a C function as the callback would never run the hook.
+-- The C function always gets a callback, because it would otherwise compare the whole list without a hook.
 function safe_table.sort(list, is_less)
   require_type(list, 1, "sort", "table")
   if is_less ~= nil then
@@ -263,9 +272,7 @@ for _, name in ipairs({ "foreach", "foreachi" }) do
     require_type(list, 1, name, "table")
     require_type(visit, 2, name, "function")
     refuse_view(list, name)
-    return table[name](list, function(key, value)
-      return visit(key, value)
-    end)
+    return table[name](list, visit)
   end
 end
 

@@ -191,6 +191,10 @@ local function unwrap_error(is_success, ...)
 end
 
 function globals.pcall(...)
+  if select("#", ...) == 0 then
+    -- In Redis its behavior is undefined.
+    host.abort("'pcall' without an argument is not supported")
+  end
   return unwrap_error(propagate_fatal(pcall(...)))
 end
 

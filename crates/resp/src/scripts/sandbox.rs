@@ -21,10 +21,8 @@ use super::hook_timer::HookTimer;
 use super::keyspace::{Keyspace, MAX_WRITTEN_SIZE, require_size};
 use super::lua_patterns::{Capture, find_match};
 use super::numbers::{RandomGenerator, truncate_number};
-use super::values::{
-    ScriptReply, convert_argument, convert_result, convert_to_lua, truncate_at_nul,
-};
-use crate::arguments::CommandError;
+use super::values::{ScriptReply, convert_argument, convert_result, convert_to_lua};
+use crate::arguments::{CommandError, truncate_at_nul};
 use crate::handshake::REDIS_VERSION;
 use crate::reply::Reply;
 
@@ -95,7 +93,9 @@ impl RunState {
         let texts = arguments.iter().filter_map(Value::as_string);
         let size = texts.map(|text| text.as_bytes().len()).sum();
         require_size("command_size", size, MAX_TRANSACTION_BYTES).map_err(mlua::Error::external)?;
-        let reply = match arguments.iter().map(convert_argument).collect::<Option<Vec<_>>>() {
+        let command = arguments.iter().map(convert_argument).collect::<Option<Vec<_>>>();
+        let is_command = command.as_ref().is_some_and(|command| !command.is_empty());
+        let reply = match command {
             None => {
                 Reply::from_error("ERR Lua redis lib command arguments must be strings or integers")
             }
@@ -107,10 +107,16 @@ impl RunState {
                     .map_err(mlua::Error::external)?
             }
         };
-        match self.keyspace.borrow().get_written_size() {
-            0..=MAX_WRITTEN_SIZE => convert_to_lua(lua, reply),
-            size => Err(mlua::Error::external(ExceededLimit::WrittenSize(size))),
+        let is_command_error = is_command && matches!(reply, Reply::Error(_));
+        let result = match self.keyspace.borrow().get_written_size() {
+            0..=MAX_WRITTEN_SIZE => convert_to_lua(lua, reply)?,
+            size => return Err(mlua::Error::external(ExceededLimit::WrittenSize(size))),
+        };
+        // Redis adds this field, and a script can see it.
+        if is_command_error && let Value::Table(error) = &result {
+            error.raw_set("ignore_error_stats_update", true)?;
         }
+        Ok(result)
     }
 
     fn repeat_text(&self, lua: &Lua, text: &[u8], count: f64) -> mlua::Result<LuaString> {
@@ -364,6 +370,11 @@ mod tests {
             "padding = 1 ".repeat(padding_count),
             "if text < text then end ".repeat(count)
         );
+        run_source(source, cpu_time)
+    }
+
+    /// Returns whether `source` exceeds `cpu_time`, and the CPU time that it takes.
+    fn run_source(source: String, cpu_time: Duration) -> (bool, Duration) {
         let call = ScriptCall {
             script: ScriptCache::default().insert_source(&source.into()).unwrap(),
             arguments: Vec::new(),
@@ -389,6 +400,32 @@ mod tests {
             let (is_exceeded, used_time) = run_comparisons(padding_count, 200, cpu_time);
             assert!(is_exceeded);
             assert!(used_time < 6 * cpu_time, "{used_time:?} at a limit of {cpu_time:?}");
+        }
+    }
+
+    /// One instruction calls `__concat` for each operand of a chain.
+    #[test]
+    fn chain_of_c_metamethods_ends_near_the_cpu_limit() {
+        for (metamethods, operand) in [
+            ("__concat = table.concat", "list"),
+            ("__concat = table.maxn", "list"),
+            ("__concat = tostring, __tostring = table.concat", "list"),
+            ("__concat = select", "number"),
+        ] {
+            let create_source = |count| {
+                format!(
+                    "local list, number = {{}}, (' '):rep(8e6) .. 1 \
+                     for index = 1, 2e5 do list[index] = '' end \
+                     setmetatable(list, {{{metamethods}}}) \
+                     local result = {} {}",
+                    format!("{operand} .. ").repeat(count),
+                    if operand == "list" { "''" } else { "list" }
+                )
+            };
+            let (_, cpu_time) = run_source(create_source(4), Duration::from_secs(600));
+            let (is_exceeded, used_time) = run_source(create_source(180), 2 * cpu_time);
+            assert!(is_exceeded, "{metamethods}: {used_time:?} at twice {cpu_time:?}");
+            assert!(used_time < 6 * cpu_time, "{metamethods}: {used_time:?} at twice {cpu_time:?}");
         }
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keyspace::require_size;
 use super::numbers::{format_number, truncate_number};
-use crate::arguments::CommandError;
+use crate::arguments::{CommandError, truncate_at_nul};
 use crate::reply::Reply;
 
 /// The largest memory of a script's reply. It holds one value of the largest size.
@@ -92,11 +92,6 @@ fn convert_value(value: Value, depth: usize, size: &mut usize) -> mlua::Result<S
         Value::Table(table) => convert_table(&table, depth, size)?,
         _ => ScriptReply::Null,
     })
-}
-
-/// Returns the part of `text` that Redis uses where it needs a C string.
-pub fn truncate_at_nul(text: &[u8]) -> &[u8] {
-    &text[..memchr::memchr(0, text).unwrap_or(text.len())]
 }
 
 fn convert_table(table: &Table, depth: usize, size: &mut usize) -> mlua::Result<ScriptReply> {
