@@ -25,17 +25,15 @@ pub enum ConfigError {
     /// The file cannot be read.
     #[error(transparent)]
     Read(#[from] std::io::Error),
-    /// The file is not TOML. It may be a file with secrets, so the error does not quote it.
+    /// The file is not TOML, or a field is missing, unknown or of the wrong type. The line may hold a secret, so the error
+    /// does not quote it.
     #[error("TOML parse error at line {line_number}: {reason}")]
-    Syntax {
+    Parse {
         /// Counts from 1.
         line_number: usize,
-        /// What the parser expected.
+        /// What the parser expected, and in which field.
         reason: String,
     },
-    /// A field is missing, unknown or of the wrong type.
-    #[error(transparent)]
-    Parse(#[from] toml::de::Error),
     /// A field has a value that is not allowed.
     #[error("{field} {reason}")]
     Invalid {
@@ -46,11 +44,12 @@ pub enum ConfigError {
     },
 }
 
-pub(crate) fn parse_table(text: &str) -> Result<toml::Table, ConfigError> {
-    toml::from_str(text).map_err(|error| {
+pub(crate) fn parse_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
+    toml::from_str(text).map_err(|mut error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
-        ConfigError::Syntax { line_number, reason: error.message().to_owned() }
+        error.set_input(None);
+        ConfigError::Parse { line_number, reason: error.to_string().trim_end().replace('\n', " ") }
     })
 }
 
@@ -307,8 +306,7 @@ impl ServerConfig {
 
     /// Parses and checks `text`. `settings.max_data_bytes` defaults to half of the memory.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let table = parse_table(text)?;
-        let mut config: Self = toml::from_str(text)?;
+        let (mut config, table): (Self, toml::Table) = (parse_toml(text)?, parse_toml(text)?);
         if table.get("settings").and_then(|settings| settings.get("max_data_bytes")).is_none() {
             config.settings.max_data_bytes = machine::get_default_data_limit();
         }

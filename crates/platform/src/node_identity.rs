@@ -26,7 +26,7 @@ impl NodeIdentity {
         if *self == Self::default() {
             return Ok(text);
         }
-        let mut table = crate::config::parse_table(&text)?;
+        let mut table: Table = crate::config::parse_toml(&text)?;
         let advertise = self.find_advertised_addresses(&table)?;
         let fields = [
             ("id", self.id.map(Value::from)),
@@ -57,7 +57,9 @@ impl NodeIdentity {
             Err(_) => address.clone(),
         };
         let listen = table.get("listen").cloned().unwrap_or_else(|| Table::new().into());
-        let listen: ListenAddresses = listen.try_into()?;
+        let listen: ListenAddresses = listen.try_into().map_err(|error: toml::de::Error| {
+            ConfigError::Invalid { field: "listen", reason: error.to_string() }
+        })?;
         let entries = [("grpc", listen.grpc), ("peer", listen.peer)]
             .map(|(field, listener)| (field.into(), format!("{name}:{}", listener.port()).into()));
         Ok(Some(entries.into_iter().collect()))

@@ -6,9 +6,9 @@ Found by an independent test of tokens and limits, by a model.
 
 **Cause.** The errors of the PEM and TOML parsers quote their input. Only the reader of `key_file` replaced them.
 
-**Fix.** All three PEM files share one description of the error. A TOML syntax error gives its line number and no text. An error about `--token-file` omits the option's value.
+**Fix.** All three PEM files share one description of the error. A TOML error gives its line number and field, and not the line. An error about a credential field omits a value that names no file; an independent test of the first fix, by a model, found that case and the line of an unknown field. An error about `--token-file` omits the option's value.
 
-**Cost.** A syntax error in `node.toml` no longer shows its line. An error about a field still does.
+**Cost.** An error in `node.toml` no longer shows its line, and one about a missing credential file names only the field.
 
 ## Record
 

@@ -32,6 +32,8 @@ const DRAIN_DELAY: Duration = Duration::from_millis(500);
 const MAX_DRAIN_DELAY: Duration = Duration::from_secs(2);
 /// How long a round waits for a node to confirm a pause. A silent node coordinates no range for long.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest time for which some nodes pause while others have not started.
+const MAX_START_SPREAD: Duration = Duration::from_secs(1);
 
 /// What a snapshot holds.
 #[derive(Clone, Copy)]
@@ -163,8 +165,8 @@ impl<'a> Snapshot<'a> {
         progress: &dyn ProgressReporter,
     ) -> Result<RoundReads> {
         let (nodes, snapshot_id) = (reader.list_nodes(), rand::random());
-        let start_delay = set_drain_pause(&nodes, snapshot_id, true).await;
-        tokio::time::sleep(start_delay + MAX_DRAIN_DELAY.min(DRAIN_DELAY * failed_count)).await;
+        start_pauses_together(|is_paused| set_drain_pause(&nodes, snapshot_id, is_paused)).await;
+        tokio::time::sleep(MAX_DRAIN_DELAY.min(DRAIN_DELAY * failed_count)).await;
         let opened = Notify::new();
         let read_round = async {
             let reads = self.read_round(reader, CopyPace::AllAtOnce(Some(&opened)), progress).await;
@@ -309,6 +311,18 @@ impl<'a> Snapshot<'a> {
 
 type RoundReads = (Vec<(KeyInterval, QueueSummary)>, Vec<(KeyInterval, QueueCopy)>);
 
+/// Returns once all nodes pause. A node delays a reader's pause by a multiple of its previous one, so nodes that paused
+/// while they wait for the last would be later in each further round.
+async fn start_pauses_together<F: Future<Output = Duration>>(set_pause: impl Fn(bool) -> F) {
+    let mut start_delay = set_pause(true).await;
+    if start_delay > MAX_START_SPREAD {
+        set_pause(false).await;
+        tokio::time::sleep(start_delay).await;
+        start_delay = set_pause(true).await;
+    }
+    tokio::time::sleep(start_delay).await;
+}
+
 /// Requests or releases the pause on `nodes`, and returns the time until it has started on all that answer.
 async fn set_drain_pause(nodes: &[NodeClient], snapshot_id: u64, is_paused: bool) -> Duration {
     let call_node = async |node: &NodeClient| {
@@ -318,4 +332,25 @@ async fn set_drain_pause(nodes: &[NodeClient], snapshot_id: u64, is_paused: bool
         tokio::time::timeout(PAUSE_TIMEOUT, call).await.ok()?.ok()?.ok()
     };
     join_all(nodes.iter().map(call_node)).await.into_iter().flatten().max().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_node_pauses_while_a_much_later_one_waits_for_its_start() {
+        let (started_at, paused_since) = (Instant::now(), Cell::new(None));
+        let last_start = started_at + 2 * MAX_START_SPREAD;
+        start_pauses_together(async |is_paused: bool| {
+            paused_since.set(is_paused.then(Instant::now));
+            last_start.saturating_duration_since(Instant::now())
+        })
+        .await;
+        assert!(paused_since.get().expect("the nodes pause") >= last_start);
+    }
 }

@@ -136,7 +136,21 @@ fn token_in_place_of_a_path_or_of_a_configuration_is_not_printed() {
     const TOKEN: &str = "secret0123456789abcdef";
     let directory = tempfile::tempdir().unwrap();
     fs::write(directory.path().join("tokens"), format!("# A comment\nread {TOKEN}\n")).unwrap();
+    let tls_lines = "[tls]\nca_file = 'ca.pem'\ncertificate_file = 'node.pem'\nkey_file = 'TOKEN'";
+    let mut command = common::create_command();
+    let status =
+        command.args(["certs", "node", "--output-dir", "."]).current_dir(&directory).status();
+    assert!(status.unwrap().success());
+    for (name, lines) in
+        [("path", "token_file = 'TOKEN'"), ("field", "token = 'TOKEN'"), ("key", tls_lines)]
+    {
+        create_node_command(directory.path(), 7000, &lines.replace("TOKEN", TOKEN));
+        fs::rename(directory.path().join("node.toml"), directory.path().join(name)).unwrap();
+    }
     for (line, expected) in [
+        ("node --config path --check", "token_file"),
+        ("node --config field --check", "unknown field `token`"),
+        ("node --config key --check", "tls.key_file"),
         ("node --config tokens --check", "line 2"),
         ("node --config tokens --id 1", "line 2"),
         (&format!("get key --endpoints 127.0.0.1:1 --token-file {TOKEN}"), "--token-file"),

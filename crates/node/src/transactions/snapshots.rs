@@ -12,7 +12,7 @@ const MAX_PAUSE_US: u64 = 8_000_000;
 const MIN_GAP_US: u64 = 1_000_000;
 /// The drains that a pause has deferred are spread over this multiple of its duration. At once they would stall requests.
 const RESUMPTION_FACTOR: u64 = 2;
-/// The most snapshots that a pause waits for.
+/// The most snapshots that a pause waits for, apart from administrators'.
 const MAX_SNAPSHOT_COUNT: usize = 1024;
 
 /// When this node's coordinators propose no drain.
@@ -63,7 +63,7 @@ impl DrainPause {
                 start_us
             }
         };
-        if self.snapshot_ids.len() < MAX_SNAPSHOT_COUNT {
+        if is_admin || self.snapshot_ids.len() < MAX_SNAPSHOT_COUNT {
             self.snapshot_ids.insert(snapshot_id);
         }
         start_us.saturating_sub(now_us)

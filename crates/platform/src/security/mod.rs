@@ -11,7 +11,7 @@ mod token_lines;
 mod tokens;
 mod validity;
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 pub use authority_rotation::{revoke_old_authority, rotate_authority};
 pub use certificates::{CA_FILE_NAME, CertificateAuthority};
@@ -26,15 +26,19 @@ pub use validity::Expiry;
 
 /// A certificate, key or token file that cannot be used. The message never holds a secret.
 #[derive(Debug, thiserror::Error)]
-#[error("{field} {path:?}: {reason}")]
-pub struct CredentialError {
-    field: &'static str,
-    path: PathBuf,
-    reason: String,
-}
+#[error("{0}")]
+pub struct CredentialError(String);
 
 impl CredentialError {
     fn new(field: &'static str, path: &Path, reason: impl ToString) -> Self {
-        Self { field, path: path.to_owned(), reason: reason.to_string() }
+        Self(format!("{field} {path:?}: {}", reason.to_string()))
+    }
+
+    /// Like [`Self::new`], for a field of the configuration. A value that names no file may be the secret itself.
+    fn from_field(field: &'static str, path: &Path, reason: impl ToString) -> Self {
+        match path.symlink_metadata() {
+            Ok(_) => Self::new(field, path, reason),
+            Err(_) => Self(format!("{field}: {}", reason.to_string())),
+        }
     }
 }

@@ -109,15 +109,15 @@ fn load_configs(files: &TlsFiles) -> Result<Configs, CredentialError> {
     for certificate in authorities.iter().cloned() {
         roots
             .add(certificate)
-            .map_err(|error| CredentialError::new("tls.ca_file", &files.ca_file, error))?;
+            .map_err(|error| CredentialError::from_field("tls.ca_file", &files.ca_file, error))?;
     }
     let chain = read_certificates("tls.certificate_file", &files.certificate_file)?;
     let key = PrivateKeyDer::from_pem_file(&files.key_file).map_err(|error| {
         let reason = describe_pem_error(error, "private key");
-        CredentialError::new("tls.key_file", &files.key_file, reason)
+        CredentialError::from_field("tls.key_file", &files.key_file, reason)
     })?;
     build_configs(Arc::new(roots), &authorities, chain, key).map_err(|error| {
-        CredentialError::new("tls.certificate_file", &files.certificate_file, error)
+        CredentialError::from_field("tls.certificate_file", &files.certificate_file, error)
     })
 }
 
@@ -167,10 +167,10 @@ fn read_certificates(
 ) -> Result<Vec<CertificateDer<'static>>, CredentialError> {
     let certificates: Vec<_> =
         CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|error| {
-            CredentialError::new(field, path, describe_pem_error(error, "certificate"))
+            CredentialError::from_field(field, path, describe_pem_error(error, "certificate"))
         })?;
     if certificates.is_empty() {
-        return Err(CredentialError::new(field, path, "the file has no PEM certificate"));
+        return Err(CredentialError::from_field(field, path, "the file has no PEM certificate"));
     }
     Ok(certificates)
 }

@@ -34,7 +34,7 @@ impl Authenticator {
         let entries = std::fs::read_to_string(path)
             .map_err(|error| error.to_string())
             .and_then(|text| parse_tokens(&text))
-            .map_err(|reason| CredentialError::new("token_file", path, reason))?;
+            .map_err(|reason| CredentialError::from_field("token_file", path, reason))?;
         *self.entries.write() = Some(entries);
         Ok(())
     }
