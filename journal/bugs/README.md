@@ -170,10 +170,14 @@ A state "at 0.3.0" has not been updated since that release;
 | Class | Bug | State |
 |---|---|---|
 | A | [Any client certificate of the authority passed as a node](network/client-certificate-as-node.md) | Fixed |
+| B | [A key refused transactions while its leader alone could not hear another range](network/cut-off-coordinator-blocks-key.md) | Fixed after 0.4.0 |
 | B | [A paused stream lost its connection, or held uncharged memory](network/paused-stream-frames.md) | Fixed |
+| B | [Above 48 nodes, a cut between two regions failed most transactions of one](network/region-cut-fails-relayed-transactions.md) | Fixed after 0.4.0 |
+| B | [Above 48 nodes, one dead relay failed transactions on healthy ranges](network/dead-relay-fails-transactions.md) | Fixed after 0.4.0 |
 | B | [Every starting node linked to the members of the configuration log](network/clock-links-to-configuration-log.md) | Fixed |
 | B | [Heavy packet loss made running nodes count as failed](network/packet-loss-fails-nodes.md) | Partly fixed at 0.3.0 |
 | B | [One caller's oversized key failed other callers' writes](network/oversized-probe.md) | Fixed |
+| B | [One cut link to a leader failed all transactions of a node](network/one-cut-link-fails-transactions.md) | Fixed after 0.4.0 |
 
 ## operations
 
@@ -446,8 +450,11 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | A | [A release that would overflow its counter was answered as applied](transactions/release-drops-units-at-overflow.md) | Fixed for a release; an expiry skips that counter |
 | A | [The retry of a sold-out hold said that its key was present](transactions/hold-retry-reports-present-key.md) | Fixed |
+| B | [A burst made two hot keys unavailable long after its end](transactions/hot-key-backlog-outlasts-burst.md) | Fixed after 0.4.0 |
 | B | [A stalled key admitted reads of several keys](transactions/reads-join-stalled-queue.md) | Fixed after 0.4.0 |
+| B | [A transaction on a range that had long been down blocked its other keys](transactions/new-transaction-blocks-healthy-key.md) | Fixed after 0.4.0 |
 | B | [Each duplicate in a queue copied its stored result](transactions/queued-duplicates-copy-stored-result.md) | Fixed after 0.4.0 |
+| B | [One stalled transaction blocked most active keys of a healthy range](transactions/stall-spreads-to-unrelated-keys.md) | Fixed after 0.4.0 |
 | B | [Small transactions that read a new large value bypassed every memory limit](transactions/undrained-value-bypasses-memory-limits.md) | Fixed after 0.4.0 |
 | B | [The resolve of a transaction ignored the limit on result values](transactions/resolve-exceeds-result-limit.md) | Fixed after 0.4.0 |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
