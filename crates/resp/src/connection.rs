@@ -145,7 +145,7 @@ pub async fn serve_connection(
                 (reader, writer, unread_size) = get_unread_size(reader, writer)?;
             }
             if unread_size == 0 {
-                connection.input_deadline = InputDeadline::default();
+                connection.input_deadline.record_idle_connection();
             }
         }
         let needs_input = !(connection.is_closing || connection.is_input_blocked);
@@ -417,8 +417,10 @@ impl<'a> Connection<'a> {
 
     fn admit_task(&mut self, task: Task, now: Instant) {
         let version = self.session.get_version();
+        self.input_deadline.record_command(now);
         if task.is_write() && !task.has_client_id() {
-            self.input_deadline.record_write_without_id();
+            self.input_deadline
+                .record_write_without_id(now, self.listener_state.context.request_timeout);
             if let Some(start_time) = self.resend_guard.record_write_without_id() {
                 self.pipeline.limit_arrival_times(start_time);
             }

@@ -11,8 +11,10 @@ const MIN_READ_SIZE: usize = 2 << 20;
 
 #[derive(Debug, Default)]
 pub struct InputDeadline {
-    /// Whether a write without a request ID has been admitted since the connection was last idle.
+    /// Whether a write without a request ID has been admitted since the connection was last idle, or shortly before.
     has_write_without_id: bool,
+    /// The time until which a command can belong to the pipeline of the latest such write.
+    write_expires_at: Option<Instant>,
     /// The time by which `missing_size` must be read.
     deadline: Option<Instant>,
     missing_size: usize,
@@ -20,8 +22,18 @@ pub struct InputDeadline {
 }
 
 impl InputDeadline {
-    pub fn record_write_without_id(&mut self) {
+    /// Notes a command that is admitted at `now`. A pause of the network makes a connection idle inside a pipeline.
+    pub fn record_command(&mut self, now: Instant) {
+        self.has_write_without_id |= self.write_expires_at.is_some_and(|time| now < time);
+    }
+
+    pub fn record_write_without_id(&mut self, now: Instant, request_timeout: Duration) {
         self.has_write_without_id = true;
+        self.write_expires_at = Some(now + request_timeout * 3 / 2);
+    }
+
+    pub fn record_idle_connection(&mut self) {
+        *self = Self { write_expires_at: self.write_expires_at, ..Self::default() };
     }
 
     pub fn has_write_without_id(&self) -> bool {

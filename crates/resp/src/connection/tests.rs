@@ -686,6 +686,25 @@ async fn full_client_buffers_do_not_block_the_sender_of_a_pipeline() {
     assert_sender_does_not_time_out(connection, 4_000).await;
 }
 
+/// A short pause can be inside the pipeline of the write.
+#[tokio::test(start_paused = true)]
+async fn input_after_a_write_without_an_id_and_a_short_pause_has_a_deadline() {
+    for (pause_ms, has_deadline) in [(100, true), (7_000, false)] {
+        let mut connection = TestConnection::with_command_limit(1);
+        run_pipeline(&mut connection, "SET a 1\r\n").await;
+        connection.run_connection(Duration::from_millis(pause_ms)).await;
+        connection.send_commands(&format!("GET {}\r\n", "k".repeat(900)).repeat(50));
+        for _ in 0..5 {
+            connection.run_connection(Duration::from_secs(1)).await;
+            for (_, tag, sink) in connection.node.take_requests() {
+                sink.send(tag, Response::Get(epochkv_kv::ReadResult::new(None, 0)));
+            }
+        }
+        let unread_size = rustix::io::ioctl_fionread(&connection.server_socket).unwrap();
+        assert_eq!(unread_size == 0, has_deadline, "pause_ms {pause_ms}: {unread_size}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn input_that_is_safe_to_resend_waits_without_a_deadline() {
     let mut connection = TestConnection::with_command_limit(1);
