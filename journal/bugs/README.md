@@ -247,6 +247,7 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | A | [A healthy node made redis-py send a pipeline 11 times](redis/redis-backpressure-resend.md) | Fixed |
 | A | [A node's exit truncated the errors of a Redis pipeline](redis/redis-exit-truncates-errors.md) | In the fault model |
+| A | [A pause inside a go-redis pipeline applied a write four times](redis/go-redis-guard-resets-at-pause.md) | Fixed |
 | A | [A pipelined command ran behind a failed one on its key](redis/redis-pipeline-order.md) | Promise changed |
 | A | [A resolve gave a token the values of keys outside its prefixes](redis/resolve-returns-script-reply.md) | Fixed |
 | A | [A resolve reported an encoded deadline as the key's value](redis/resolve-returns-encoded-deadline.md) | Fixed for records of cluster version 6 |
@@ -256,6 +257,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A script's write was lost when a later script of its round undid it](redis/script-write-undone-in-its-round.md) | Fixed |
 | A | [A shutdown reversed two pipelined writes of one key](redis/redis-shutdown-order.md) | Fixed |
 | A | [Commands behind a refused `SELECT` overwrote database 0](redis/redis-select-ignored.md) | Fixed |
+| A | [Four rare cases gave a script another effect than in Redis](redis/script-rare-departures.md) | Fixed |
 | A | [Other connections' waiting replies made redis-py resend a small pipeline](redis/redis-waiting-replies-exhaust-buffers.md) | Fixed |
 | A | [Small replies made a node close Redis connections that were reading](redis/redis-small-replies-evict.md) | Fixed |
 | A | [The retry of an applied script got `ERR`](redis/script-retry-gets-size-error.md) | Fixed |
@@ -269,6 +271,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A large Redis pipeline deadlocked](redis/redis-pipeline-deadlock.md) | Fixed |
 | B | [A token with the role `read` stalled other clients' scripts](redis/script-exceeds-cpu-limit.md) | Fixed |
 | B | [Each conflict of a script stored a copy of its keys' values](redis/script-conflicts-fill-cluster.md) | Fixed |
+| B | [One `..` instruction ran for 3 s through `__concat`](redis/script-concat-exceeds-cpu-limit.md) | Fixed |
 | B | [One `SCAN MATCH` blocked a node for seconds](redis/redis-match-blocks-node.md) | Fixed |
 | B | [The outcome of a script with many conflicts could never be learned](redis/script-chain-outlasts-timeout.md) | Fixed |
 | C | [A connection with many unknown transactions cancelled their IDs](redis/client-ids-cancelled-in-background.md) | Fixed |
