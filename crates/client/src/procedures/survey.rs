@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use epochkv_api::{
-    BootId, Directory, DirectoryDelta, DiskTrust, Epoch, IntervalMap, KeyInterval, NodeEntry,
-    NodeId, NodeState, NodeStatus, RangeId, ReplicaState, ReplicaStatus, Route,
+    BootId, Directory, DirectoryDelta, Epoch, IntervalMap, KeyInterval, NodeEntry, NodeId,
+    NodeState, NodeStatus, RangeId, ReplicaState, ReplicaStatus, Route,
 };
 use futures::{StreamExt, future::join_all, stream};
 
@@ -24,6 +24,8 @@ pub struct Survey {
     pub nodes: Vec<NodeReport>,
     /// The configuration log's range, then the key ranges in key order.
     pub ranges: Vec<RangeReport>,
+    /// The reported replicas that are in none of `ranges`: those of former members, and of ranges that have split.
+    pub former_replicas: BTreeMap<(RangeId, NodeId), ReplicaStatus>,
 }
 
 /// One node's answer.
@@ -33,8 +35,6 @@ pub struct NodeReport {
     pub entry: NodeEntry,
     /// Its status, or why there is none. A lost node is not asked.
     pub status: Result<NodeStatus, Error>,
-    /// Whether it reports a trusted or unverified replica. That can be in no [`RangeReport`], as during a move or a split.
-    pub has_usable_replica: bool,
 }
 
 /// What the members of one range report.
@@ -51,6 +51,13 @@ pub struct RangeReport {
 }
 
 impl Survey {
+    /// Iterates over all replicas that `node` reports, including its [`Self::former_replicas`].
+    pub fn iter_replicas(&self, node: NodeId) -> impl Iterator<Item = &ReplicaStatus> {
+        let former = self.former_replicas.iter().filter(move |((_, id), _)| *id == node);
+        let current = self.ranges.iter().filter_map(move |range| range.replicas.get(&node));
+        current.chain(former.map(|(_, replica)| replica))
+    }
+
     /// Iterates over the routes of the key ranges.
     pub fn iter_key_routes(&self) -> impl Iterator<Item = &Route> {
         let routes = self.ranges.iter().map(|range| &range.route);
@@ -68,7 +75,7 @@ impl Survey {
         });
         let find_status = |id: NodeId| {
             let index = self.nodes.binary_search_by_key(&id, |node| node.entry.info.id).ok()?;
-            let NodeReport { entry, status, .. } = &self.nodes[index];
+            let NodeReport { entry, status } = &self.nodes[index];
             // Clients do not find a node at an unlisted address.
             status.as_ref().ok().filter(|s| s.info.grpc_address == entry.info.grpc_address)
         };
@@ -183,8 +190,9 @@ impl AdminClient {
         });
         let ready = nodes.iter().flat_map(|node| &node.status).filter(|status| status.is_ready);
         let ready_boots = ready.map(|status| (status.info.id, status.boot)).collect();
-        let ranges = group_replicas(&directory, replicas.collect(), &ready_boots);
-        Ok(Survey { nodes, ranges })
+        let mut replicas = replicas.collect();
+        let ranges = group_replicas(&directory, &mut replicas, &ready_boots);
+        Ok(Survey { nodes, ranges, former_replicas: replicas })
     }
 
     /// Returns the newest directory of the nodes of `entries`, if it is newer than `known`.
@@ -256,7 +264,7 @@ fn create_node_report(
     let (id, listed_address) = (entry.info.id, entry.info.grpc_address.clone());
     let error = match answer {
         Ok((status, replicas)) if status.info.id == id => {
-            return attach_statuses(entry, (status, replicas));
+            return (NodeReport { entry, status: Ok(status) }, replicas);
         }
         Ok((status, _)) => {
             create_unavailable_error(format!("{listed_address} is now node {}", status.info.id))
@@ -271,28 +279,20 @@ fn create_node_report(
     });
     match candidates.next() {
         Some((status, replicas)) if candidates.all(|(other, _)| other.boot == status.boot) => {
-            attach_statuses(entry, (status.clone(), replicas.clone()))
+            (NodeReport { entry, status: Ok(status.clone()) }, replicas.clone())
         }
-        _ => (NodeReport { entry, status: Err(error), has_usable_replica: false }, Vec::new()),
+        _ => (NodeReport { entry, status: Err(error) }, Vec::new()),
     }
-}
-
-fn attach_statuses(
-    entry: NodeEntry,
-    (status, replicas): NodeStatuses,
-) -> (NodeReport, Vec<ReplicaStatus>) {
-    let has_usable_replica = replicas.iter().any(|replica| replica.trust != DiskTrust::Unusable);
-    (NodeReport { entry, status: Ok(status), has_usable_replica }, replicas)
 }
 
 fn list_entries(directory: &Directory) -> Vec<NodeEntry> {
     directory.iter_nodes().filter(|entry| entry.state != NodeState::Removed).cloned().collect()
 }
 
-/// Finds the current ranges. The directory may be stale, so the replicas' own epochs override it.
+/// Finds the current ranges, and takes their members' statuses from `replicas`. The directory may be stale, so the replicas' own epochs override it.
 fn group_replicas(
     directory: &Directory,
-    mut replicas: BTreeMap<(RangeId, NodeId), ReplicaStatus>,
+    replicas: &mut BTreeMap<(RangeId, NodeId), ReplicaStatus>,
     ready_boots: &BTreeMap<NodeId, BootId>,
 ) -> Vec<RangeReport> {
     let known_routes = directory.get_configuration_route().into_iter();
@@ -340,7 +340,7 @@ fn group_replicas(
 
 #[cfg(test)]
 mod tests {
-    use epochkv_api::{EpochNumber, Member, ProtocolKind};
+    use epochkv_api::{DiskTrust, EpochNumber, Member, ProtocolKind};
 
     use super::*;
 
@@ -373,7 +373,7 @@ mod tests {
             ((epoch.range, node), status)
         });
         let ready_boots = nodes.into_iter().filter_map(|node| Some((node, ready_boot?))).collect();
-        group_replicas(&Directory::default(), replicas.collect(), &ready_boots)[0]
+        group_replicas(&Directory::default(), &mut replicas.collect(), &ready_boots)[0]
             .list_voters()
             .len()
     }

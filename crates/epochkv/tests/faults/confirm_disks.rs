@@ -197,7 +197,7 @@ async fn restored_node_is_rejected_although_its_marker_was_restored_too() {
     assert_eq!(get_trust(&cluster, NODES[0]).await, DiskTrust::Unverified);
     assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Trusted);
 
-    let (code, output) = reject_despite_lost_majority(&cluster, &listing, "--restored=3");
+    let (code, output) = send_statement(&cluster, &listing, "--restored=3");
     assert_eq!(code, Some(0), "{output}");
     assert_eq!(get_trust(&cluster, NODES[2]).await, DiskTrust::Unusable);
     start_and_confirm_nodes(&cluster, "4, 5").await;
@@ -280,6 +280,17 @@ async fn rejection_that_leaves_no_usable_majority_is_refused_without_an_effect()
     assert_eq!(code, Some(0), "{output}");
     let result = common::connect_client(&cluster, None).await.get(KEY).await.unwrap();
     assert_eq!(result.value, Some("acknowledged".into()));
+}
+
+/// After a refusal, the start of nodes 4 and 5 would close the epoch without a write that only nodes 1, 2 and 3 had.
+#[tokio::test]
+async fn restored_majority_is_rejected_although_it_is_unverified() {
+    let (cluster, listing) = start_rebooted_majority().await;
+    let (code, output) = send_statement(&cluster, &listing, "--restored=1,2,3");
+    assert_eq!(code, Some(0), "{output}");
+    for &node in &NODES[..3] {
+        assert_eq!(get_trust(&cluster, node).await, DiskTrust::Unusable);
+    }
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
-use epochkv_api::{DiskTrust, Health, Member, NodeId, NodeStatus, Problem};
+use epochkv_api::{DiskTrust, Health, Member, NodeId, NodeStatus, Problem, RangeId, ReplicaStatus};
 use epochkv_client::{AdminClient, Error, RangeReport, Survey, find_unverified_disks};
 use serde_json::json;
 
@@ -13,6 +13,8 @@ use crate::output::{format_count, note_output_error, print_diagnostic, print_out
 
 const EARLIER_RESTORE_NOTE: &str = "A restore does not count if the node has since been rebuilt and has voted in \
      all its ranges, as it has if `cluster status` was healthy afterwards.";
+const RESTORED_NODE_NOTE: &str = "While a restored node runs and is not rejected, start no other member: together they \
+     can lose acknowledged writes.";
 
 /// The arguments of `cluster confirm-disks`.
 #[derive(Debug, clap::Args)]
@@ -37,6 +39,7 @@ pub struct ConfirmDisksArguments {
     #[arg(long)]
     originals_emptied: bool,
     /// Reject the --restored nodes even if a range then lacks a majority of usable disks among its answering members.
+    /// Nodes that could serve outdated data without a confirmation, such as trusted ones, are rejected without this option.
     /// Unless enough other members return with their data, only a salvage or a backup recovers that range
     #[arg(long, requires = "restored")]
     accept_lost_majority: bool,
@@ -69,14 +72,16 @@ pub(super) async fn run_confirm_disks(
         return Ok(ExitStatus::Success);
     } else {
         // A node in `restored` may have been rebuilt since an earlier listing, and a rejection is irreversible.
-        return Err(ExitStatus::Refused.into_error(
+        return Err(ExitStatus::Refused.into_error(format!(
             "--restored needs a current --listing, and there is none: no range waits for a disk to \
-             be confirmed. Nothing was changed; see `cluster status`",
-        ));
+             be confirmed. Nothing was changed; see `cluster status`. {RESTORED_NODE_NOTE} Stop the \
+             restored nodes, and empty their data directories"
+        )));
     }
     let restored_statuses = restored.iter().map(|&node| get_restored_status(node, &survey));
     let restored_statuses = restored_statuses.collect::<Result<Vec<_>>>()?;
-    if !arguments.accept_lost_majority {
+    // The refusal protects only against a wrong statement, so it must never cost a write if the statement is true.
+    if !arguments.accept_lost_majority && !can_count_unconfirmed(&restored_statuses, &survey) {
         check_remaining_majorities(&restored_statuses, &survey)?;
     }
     listed.retain(|node| !restored.contains(&node.info.id));
@@ -160,8 +165,34 @@ fn get_restored_status(node: NodeId, survey: &Survey) -> Result<&NodeStatus> {
     report.status.as_ref().map_err(|error| {
         ExitStatus::Refused.into_error(format!(
             "node {node} cannot be rejected, because it does not answer ({error}). Nothing was \
-             changed. Start it, or empty its data directory and omit it from --restored"
+             changed. Empty its data directory, omit it from --restored, and repeat the command. \
+             {RESTORED_NODE_NOTE}"
         ))
+    })
+}
+
+/// Returns whether the rejection of the `restored` nodes makes this `replica` of `node` unusable.
+fn is_rejected(node: NodeId, replica: &ReplicaStatus, restored: &[&NodeStatus]) -> bool {
+    // A replica whose epoch names the running boot stays usable.
+    replica.trust != DiskTrust::Unusable
+        && restored.iter().any(|status| {
+            status.info.id == node
+                && !replica.epoch.members.contains(&Member { node, boot: Some(status.boot) })
+        })
+}
+
+/// Returns whether the `restored` nodes can close an epoch without its acknowledged writes once other members start.
+///
+/// A trusted replica can, in any majority. Unverified replicas can if they are a majority, and all members answer.
+fn can_count_unconfirmed(restored: &[&NodeStatus], survey: &Survey) -> bool {
+    let mut rejected_counts = BTreeMap::<RangeId, usize>::new();
+    restored.iter().map(|status| status.info.id).any(|node| {
+        survey.iter_replicas(node).filter(|r| is_rejected(node, r, restored)).any(|replica| {
+            let rejected_count = rejected_counts.entry(replica.epoch.range).or_default();
+            *rejected_count += 1;
+            replica.trust == DiskTrust::Trusted
+                || *rejected_count >= replica.epoch.get_quorum_size()
+        })
     })
 }
 
@@ -169,21 +200,23 @@ fn get_restored_status(node: NodeId, survey: &Survey) -> Result<&NodeStatus> {
 fn check_remaining_majorities(restored: &[&NodeStatus], survey: &Survey) -> Result<()> {
     let loses_majority = |range: &&RangeReport| {
         let usable = range.replicas.iter().filter(|(_, r)| r.trust != DiskTrust::Unusable);
-        // A replica whose epoch names the running boot stays usable.
-        let (rejected, remaining): (Vec<_>, Vec<_>) = usable.partition(|&(&node, replica)| {
-            restored.iter().any(|status| {
-                status.info.id == node
-                    && !replica.epoch.members.contains(&Member { node, boot: Some(status.boot) })
-            })
+        let (rejected, remaining): (Vec<_>, Vec<_>) =
+            usable.partition(|&(&node, replica)| is_rejected(node, replica, restored));
+        // After an interrupted move or split, a former replica can be the only copy.
+        let rejects_former_replica = survey.former_replicas.iter().any(|(&(id, node), replica)| {
+            (id == RangeId::CONFIGURATION) == (range.route.range == RangeId::CONFIGURATION)
+                && replica.epoch.interval.overlaps(&range.route.interval)
+                && is_rejected(node, replica, restored)
         });
-        !rejected.is_empty() && remaining.len() < range.get_quorum_size()
+        remaining.len() < range.get_quorum_size()
+            && (!rejected.is_empty() || rejects_former_replica)
     };
     match survey.ranges.iter().filter(loses_majority).count() {
         0 => Ok(()),
         count => Err(ExitStatus::Refused.into_error(format!(
             "the rejection is final, and would leave {} without a majority of usable disks among the answering \
-             members. Nothing was changed. {EARLIER_RESTORE_NOTE} If the restore was later, start the missing members \
-             first, or add --accept-lost-majority",
+             members. Nothing was changed. {EARLIER_RESTORE_NOTE} If the restore was later, add \
+             --accept-lost-majority, and then start the missing members",
             format_count(count, "range")
         ))),
     }
@@ -287,9 +320,10 @@ pub(super) fn format_question(statuses: &[&NodeStatus], connection: &ConnectionO
         command.push_str(" --originals-emptied");
     }
     let mut question = format!(
-        "Starting the missing nodes with their data also ends the stall. Otherwise, find out whether \
-         one of these data directories was restored from a backup or a disk snapshot. {EARLIER_RESTORE_NOTE} A wrong answer \
-         can lose acknowledged writes. If a node runs on a copy of its directory or a clone of its \
+        "Find out whether the data directory of one of these nodes, or of another running member, was \
+         restored from a backup or a disk snapshot. {EARLIER_RESTORE_NOTE} A wrong answer can lose \
+         acknowledged writes. {RESTORED_NODE_NOTE} Otherwise, starting the missing nodes with their \
+         data also ends the stall. If a node runs on a copy of its directory or a clone of its \
          machine, empty the original first: its start can lose them too.{}\n  \
          None was:   {command} --none-restored\n  \
          Node N was: {command} --restored N",

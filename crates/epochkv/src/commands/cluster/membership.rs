@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use epochkv_api::{
-    ClusterSummary, ClusterVersion, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus,
+    ClusterSummary, ClusterVersion, DiskTrust, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus,
     OperatorCommand,
 };
 use epochkv_client::{AdminClient, Error, NodeClient, Survey, find_blocked_drains};
@@ -291,9 +291,10 @@ pub(super) async fn run_declare_lost(
             return Err(ExitStatus::Usage.into_error(format!("node {lost} is not in the cluster")));
         };
         let peers = list_reaching_nodes(lost, &survey);
+        let has_usable_replica = survey.iter_replicas(lost).any(|r| r.trust != DiskTrust::Unusable);
         let reason = match &report.status {
             _ if arguments.force || report.entry.state == NodeState::Lost => break survey,
-            Ok(status) if status.voting_replica_count > 0 || report.has_usable_replica => {
+            Ok(status) if status.voting_replica_count > 0 || has_usable_replica => {
                 "is running and votes, or holds a trusted or unverified replica".to_owned()
             }
             Ok(_) => break survey,
