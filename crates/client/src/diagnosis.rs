@@ -168,10 +168,13 @@ impl Diagnosis {
             }
         }
         awaited_nodes.extend(members.iter().filter(|node| !present.contains(node)));
-        // A drain waits for no running member. It does wait for an absent one that is draining too, whose successor can be full.
-        let is_running_non_voter = |&ReplicaObservation { node, .. }: &ReplicaObservation| {
-            !present.contains(&node) && present.iter().all(|&voter| is_connected(node, voter))
-        };
+        // A drain waits for no running member with a usable disk. It does wait for an absent one that is draining too, whose successor can be full.
+        let is_running_non_voter =
+            |&ReplicaObservation { node, trust, .. }: &ReplicaObservation| {
+                trust != DiskTrust::Unusable
+                    && !present.contains(&node)
+                    && present.iter().all(|&voter| is_connected(node, voter))
+            };
         let is_drain_blocked = health == Health::Degraded
             && present.len() == quorum_size
             && !replicas.iter().any(is_running_non_voter);

@@ -464,6 +464,8 @@ pub(crate) enum PeerMessage<M = Message> {
         size: usize,
         bytes: Bytes,
     },
+    /// `Holds` with `is_ready`, from an unnamed member whose replica stays unusable until an epoch names it.
+    HoldsUnusable(Box<Epoch>),
 }
 
 /// Since cluster version 5. Lets a member find when the durations of keys end for the other members. `boot` is the asker's.

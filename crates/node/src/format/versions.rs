@@ -74,6 +74,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::ReserveExhausted | Self::RefuseReplica(_) => V2,
             Self::OfferReplica { epoch, .. } => epoch.get_min_version().max(V2),
             Self::Holds { epoch, .. } | Self::Learn(epoch) => epoch.get_min_version(),
+            Self::HoldsUnusable(epoch) => epoch.get_min_version().max(ClusterVersion::V6),
             Self::QueryHolding(_)
             | Self::Recorded { .. }
             | Self::Digest { .. }

@@ -91,7 +91,9 @@ impl Node {
         match (check, self.ranges.schedule(id)) {
             (MoveCheck::Query { round }, range) => {
                 let answer = PeerMessage::MoveCheck(id, MoveCheck::Answer { round });
-                for message in range.map(|range| range.describe_holding()).iter().chain([&answer]) {
+                for message in
+                    range.map(|range| range.describe_holding(&self.context)).iter().chain([&answer])
+                {
                     self.context.links.send_message(sender, message);
                 }
             }

@@ -159,7 +159,7 @@ impl Node {
             );
         }
         if let Some(range) = self.ranges.find(id) {
-            self.context.links.send_message(node, &range.describe_holding());
+            self.context.links.send_message(node, &range.describe_holding(&self.context));
         }
     }
 
@@ -194,6 +194,16 @@ impl Node {
         );
     }
 
+    pub(super) fn handle_unusable_holding(&mut self, sender: NodeId, epoch: &Epoch) {
+        if let Some(range) = self.ranges.find_mut(epoch.range)
+            && range.data.epoch_number == epoch.number
+            && let Some(member) = epoch.find_member(sender)
+        {
+            range.data.supervision.unusable_holders.insert(member);
+        }
+        self.handle_holding(sender, epoch, true);
+    }
+
     pub(super) fn handle_holding(&mut self, sender: NodeId, epoch: &Epoch, is_ready: bool) {
         self.ranges.record_later_epoch(epoch);
         match self.ranges.schedule(epoch.range) {
@@ -217,7 +227,9 @@ impl Node {
                     // The answer to this may be the closing, which is cheaper than a snapshot.
                     Some(range) => {
                         range.data.supervision.is_superseded = true;
-                        self.context.links.send_message(sender, &range.describe_holding());
+                        self.context
+                            .links
+                            .send_message(sender, &range.describe_holding(&self.context));
                     }
                     None => self.exchange_split_closing(sender, epoch),
                 }
@@ -241,7 +253,7 @@ impl Node {
             && parent.get_epoch().interval.start == epoch.interval.start
         {
             self.context.count_event("split_closing_requested");
-            self.context.links.send_message(holder, &parent.describe_holding());
+            self.context.links.send_message(holder, &parent.describe_holding(&self.context));
         }
     }
 
@@ -368,13 +380,13 @@ impl Node {
                 .filter(|&node| !context.links.is_suspected(node))
                 .collect::<Vec<_>>()
             {
-                context.links.send_message(node, &range.describe_holding());
+                context.links.send_message(node, &range.describe_holding(context));
             }
             self.configuration.offer_range(range);
             self.catch_ups.stop_stream(id, context);
         } else {
             range.data.supervision.is_caught_up = is_caught_up;
-            range.broadcast_message(&range.describe_holding(), context);
+            range.broadcast_message(&range.describe_holding(context), context);
         }
         self.replay_early_messages(id);
     }

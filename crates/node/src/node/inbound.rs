@@ -321,6 +321,7 @@ impl Node {
                 self.context.streams.receive_vote(sender, stream, offsets)
             }
             PeerMessage::Holds { epoch, is_ready } => self.handle_holding(sender, &epoch, is_ready),
+            PeerMessage::HoldsUnusable(epoch) => self.handle_unusable_holding(sender, &epoch),
             PeerMessage::LostNodes(nodes) => {
                 nodes.into_iter().for_each(|node| self.declare_lost(node))
             }
@@ -333,7 +334,7 @@ impl Node {
             PeerMessage::Watch(message) => self.watches.handle_message(*message, &mut self.context),
             PeerMessage::QueryHolding(id) => {
                 if let Some(range) = self.ranges.find(id) {
-                    self.context.links.send_message(sender, &range.describe_holding());
+                    self.context.links.send_message(sender, &range.describe_holding(&self.context));
                 }
             }
             PeerMessage::Recorded { range, epoch_number } => {
@@ -491,7 +492,9 @@ impl Node {
     fn handle_learn(&mut self, coordinator: NodeId, epoch: &Epoch) {
         self.catch_ups.start_as_learner(epoch, coordinator, self.context.get_time_us());
         let answer = match self.ranges.find(epoch.range) {
-            Some(range) if self.catch_ups.is_following(epoch.range) => range.describe_holding(),
+            Some(range) if self.catch_ups.is_following(epoch.range) => {
+                range.describe_holding(&self.context)
+            }
             // This withdraws an earlier report, whose copy is deleted or no longer follows a donor.
             _ => PeerMessage::Holds { epoch: Box::new(epoch.clone()), is_ready: false },
         };

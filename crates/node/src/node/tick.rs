@@ -188,7 +188,7 @@ impl Node {
         };
         returned_nodes.retain(|&node| !context.links.is_suspected(node));
         for &node in &returned_nodes {
-            context.links.send_message(node, &range.describe_holding());
+            context.links.send_message(node, &range.describe_holding(context));
         }
         range.remove_expired_requests();
         range.report_expired_times(context);

@@ -49,7 +49,7 @@ pub(super) fn has_state(node: NodeId, state: NodeState, context: &NodeContext) -
 ///
 /// A learner can lose its copy unnoticed just before the switch. So a move that removes a named member of an active or
 /// draining node needs one more than a majority. A range with a single replica has no such margin. For a drain, an
-/// unnamed member that runs and is one of the epoch's `holders` provides it too, since no repair would replace that member.
+/// unnamed member that runs and is one of the epoch's usable `holders` provides it too, since no repair would replace that member.
 pub(super) fn keeps_majority(
     members: &[Member],
     holders: MemberSet,

@@ -312,13 +312,21 @@ impl Range {
     }
 
     /// Returns the message that tells a peer what this replica holds.
-    pub fn describe_holding(&self) -> PeerMessage {
+    pub fn describe_holding(&self, context: &NodeContext) -> PeerMessage {
         // A replica that has accepted a closing holds all of it.
         let is_ready = self.data.role.may_hold_votes()
             || self.data.supervision.is_caught_up
             || self.replica.get_log().get_header().accepted.is_some();
         let is_ready = is_ready && !self.data.is_quarantined;
-        PeerMessage::Holds { epoch: Box::new(self.get_epoch().clone()), is_ready }
+        let epoch = Box::new(self.get_epoch().clone());
+        if is_ready
+            && self.data.role == Role::Unnamed
+            && self.replica.get_trust() == DiskTrust::Unusable
+            && context.get_cluster_version() >= crate::ClusterVersion::V6
+        {
+            return PeerMessage::HoldsUnusable(epoch);
+        }
+        PeerMessage::Holds { epoch, is_ready }
     }
 }
 

@@ -190,7 +190,12 @@ impl Range {
         }
         let degraded_since_us =
             &mut self.data.volatile.coordination.latest_change.degraded_since_us;
-        if !keeps_majority(&epoch.members, self.data.supervision.holders, nodes, context) {
+        if !keeps_majority(
+            &epoch.members,
+            self.data.supervision.get_usable_holders(),
+            nodes,
+            context,
+        ) {
             context.events.report_stale_directory();
             let now_us = context.get_time_us();
             if now_us < *degraded_since_us.get_or_insert(now_us) + DEGRADED_TIMEOUT_US {

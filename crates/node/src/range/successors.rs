@@ -124,7 +124,7 @@ impl RangeData {
             return Intent::new(Cause::Recovery, format!("a learner failed: {}", intent.reason));
         }
         if let Some(PlannedChange { change: Change::Move { nodes }, .. }) = &intent.planned
-            && !keeps_majority(members, self.supervision.holders, nodes, context)
+            && !keeps_majority(members, self.supervision.get_usable_holders(), nodes, context)
         {
             return Intent::new(Cause::Recovery, format!("a member failed: {}", intent.reason));
         }

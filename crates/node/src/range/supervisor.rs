@@ -47,6 +47,8 @@ pub(crate) struct Supervision {
     pub opened_at_us: u64,
     /// The other members whose running boot holds the epoch, and could be named in the successor.
     pub holders: MemberSet,
+    /// The unnamed members that have reported an unusable replica. Only a later epoch that names one makes it usable.
+    pub unusable_holders: MemberSet,
     /// The members whose `Opened` has arrived, or may have been lost in a reset of their link.
     pub opened_or_reset: MemberSet,
     /// The nodes that are no members and have caught up.
@@ -84,6 +86,11 @@ pub(crate) struct Supervision {
 impl Supervision {
     pub fn new(now_us: u64) -> Self {
         Self { opened_at_us: now_us, ..Self::default() }
+    }
+
+    /// Returns the `holders` whose reports could help to close a successor that does not name them.
+    pub fn get_usable_holders(&self) -> MemberSet {
+        self.holders.subtract(self.unusable_holders)
     }
 
     /// Returns the count of members that were queried since the last call.
@@ -308,7 +315,7 @@ impl Range {
         let mut query_count = 0;
         for node in self.iter_other_nodes(self.get_epoch().get_all_members().subtract(selected)) {
             if !context.links.is_suspected(node) && !context.is_lost(node) {
-                context.links.send_message(node, &self.describe_holding());
+                context.links.send_message(node, &self.describe_holding(context));
                 context.links.send_message(node, &PeerMessage::QueryHolding(self.data.id));
                 query_count += 1;
             }
@@ -335,7 +342,7 @@ impl Range {
     pub fn announce_epoch_to(&self, members: &[Member], context: &mut NodeContext) {
         for member in members.iter().filter(|member| self.get_epoch().members.contains(member)) {
             context.count_event("epoch_announced_to_unheard_member");
-            context.links.send_message(member.node, &self.describe_holding());
+            context.links.send_message(member.node, &self.describe_holding(context));
         }
     }
 
@@ -343,7 +350,7 @@ impl Range {
     pub fn remind_members_if_due(&mut self, context: &mut NodeContext) {
         if self.replica.get_own_index().is_none() && self.restart_query_timer(context.get_time_us())
         {
-            self.broadcast_message(&self.describe_holding(), context);
+            self.broadcast_message(&self.describe_holding(context), context);
         }
     }
 

@@ -93,7 +93,7 @@ impl CatchUp {
                 && range.data.id == epoch.range
                 && !range.data.supervision.is_superseded
             {
-                context.links.send_message(holder, &range.describe_holding());
+                context.links.send_message(holder, &range.describe_holding(context));
             }
         }
     }

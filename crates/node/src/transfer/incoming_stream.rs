@@ -159,7 +159,7 @@ impl IncomingStream {
                 let range = ranges.schedule(id).filter(|range| !range.data.is_quarantined);
                 let range = range.ok_or(StreamEnd::Obsolete)?;
                 range.data.supervision.is_caught_up = true;
-                range.broadcast_message(&range.describe_holding(), context);
+                range.broadcast_message(&range.describe_holding(context), context);
                 Ok(Some(StreamEvent::CaughtUp))
             }
             StreamItem::End => Err(StreamEnd::Obsolete),

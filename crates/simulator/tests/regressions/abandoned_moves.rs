@@ -153,9 +153,8 @@ fn drain_waits_while_a_range_has_a_bare_majority() {
     assert_eq!(report.counters.get_count("sim_cause_move"), 2);
 }
 
-/// No repair would replace node 3, which runs.
-#[test]
-fn drain_does_not_wait_for_a_slow_or_distant_member() {
+/// Makes node 3 distant from the start until `end_ms`.
+fn delay_links_of_node_3(end_ms: u64) -> Script {
     let set_delay = |time_ms, delay_us| {
         let links = [1, 2, 4].into_iter().flat_map(|peer| [(3, peer), (peer, 3)]);
         let delay_link = |(sender, receiver)| {
@@ -163,7 +162,46 @@ fn drain_does_not_wait_for_a_slow_or_distant_member() {
         };
         links.flat_map(delay_link).collect::<Script>()
     };
-    let distant = [set_delay(START_MS, 600_000), set_delay(35_000, 0)].concat();
+    [set_delay(START_MS, 600_000), set_delay(end_ms, 0)].concat()
+}
+
+/// The emptied node 3 catches up, but is distant, so no epoch names it and its replica stays unusable. After a move, the
+/// loss of node 4 would leave only the report of node 2.
+fn check_drain_beside_unusable_replica(adjust_scenario: fn(Scenario) -> Scenario) {
+    let script = [
+        delay_links_of_node_3(60_000),
+        inject_fault(10_000, &[3], NodeFault::Wipe, 1_000),
+        create_script(35_000, Action::AddNode),
+        drain_node(35_500, 1),
+    ];
+    let scenario = Scenario { duration_us: 60_000_000, ..create_drain_scenario(&script) };
+    let report = run_passing_scenario(adjust_scenario(scenario));
+    assert_eq!(report.load_counters.get_count("sim_cause_move"), 0, "the drain does not wait");
+    assert_ne!(report.load_counters.get_count("move_awaits_repair"), 0);
+    assert_eq!(report.counters.get_count("sim_cause_move"), 2);
+}
+
+#[test]
+fn drain_waits_for_a_distant_member_with_an_unusable_replica() {
+    check_drain_beside_unusable_replica(|scenario| scenario);
+}
+
+/// An expected failure: no message of version 5 has a holder's trust level.
+#[test]
+#[should_panic(expected = "the drain does not wait")]
+fn drain_at_version_5_waits_for_a_distant_member_with_an_unusable_replica() {
+    check_drain_beside_unusable_replica(|scenario| Scenario {
+        is_upgrade: true,
+        genesis_version: ClusterVersion::V5,
+        upgrade_start_us: scenario.duration_us,
+        ..scenario
+    });
+}
+
+/// No repair would replace node 3, which runs.
+#[test]
+fn drain_does_not_wait_for_a_slow_or_distant_member() {
+    let distant = delay_links_of_node_3(35_000);
     let stall_disk = |time_ms| inject_fault(time_ms, &[3], NodeFault::DiskStall, 1_500);
     let slow = (START_MS..35_000).step_by(2_000).flat_map(stall_disk).collect();
     for impairment in [slow, distant] {
