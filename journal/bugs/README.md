@@ -219,6 +219,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [Balancing gave up an intact member of a degraded range](placement/balancing-a-degraded-range.md) | Partly fixed at 0.3.0 |
 | A | [Membership commands reported a refusal after an effect](placement/membership-partial-refusal.md) | Fixed |
 | B | [A dead member was not replaced beside a reachable spare node](placement/dead-draining-member-not-repaired.md) | Partly fixed at 0.3.0 |
+| B | [A drain counted an unusable replica as its margin](placement/drain-counts-unusable-holder.md) | Fixed |
 | B | [A move to a slow node never ended, and blocked its range's repair](placement/slow-target-blocks-repair.md) | Fixed |
 | B | [A refused balancing move blocked a repair](placement/refused-move-blocks-repair.md) | Fixed |
 | B | [A repaired replica became unusable through the move that removed it](placement/repaired-replica-quarantined-by-move.md) | Fixed |
@@ -334,6 +335,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A link reset erased the evidence of a rollback](rollbacks/rollback-report-sent-once.md) | Fixed |
 | A | [A long history of restarts hid a foreign boot](rollbacks/foreign-boot-after-many-restarts.md) | Fixed |
 | A | [A node overwrote the snapshots of a volume that was mounted after its start](rollbacks/late-mount.md) | Fixed |
+| A | [A refusal of `confirm-disks` left a restored node trusted](rollbacks/refusal-keeps-restored-node-trusted.md) | Fixed |
 | A | [A retry of a removed permanent ID executed again](rollbacks/removed-permanent-id-executes.md) | Fixed |
 | A | [A truthful `confirm-disks` lost a write](rollbacks/confirm-disks-statement.md) | Fixed |
 | A | [Reverted machines and two rollbacks can lose acknowledged writes](rollbacks/reverted-machines.md) | In the fault model |
