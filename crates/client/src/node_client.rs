@@ -280,6 +280,7 @@ impl NodeClient {
             range_id: range.0,
             keeps_id_sets: true,
             knows_queues: true,
+            knows_version_6: true,
             ..Default::default()
         };
         match query {

@@ -7,7 +7,7 @@ use epochkv_client::proto::{BackupChunk, BackupRequest, decode_optional_json, en
 use epochkv_client::{Refusal, RefusalReason, get_unix_ms};
 use epochkv_consensus::{ProtocolKind, RangeId};
 use epochkv_kv::{BackupItem, RecordSelection, SelectionQuery, SnapshotQuery, Store};
-use epochkv_node::{CopyRequest, RangeCopy, Request, Response};
+use epochkv_node::{ClusterVersion, CopyRequest, RangeCopy, Request, Response};
 use epochkv_runtime::NodeHandle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
@@ -78,6 +78,10 @@ pub async fn start_backup(
     }
     let request_copy = async |is_point| {
         let copy = request_copy(node, CopyRequest { range, is_point }).await?;
+        // The node adopts a version before it receives content of that version. Statistics are computed here.
+        if node.get_cluster_version() >= ClusterVersion::V6 && selection.is_none() {
+            check_client_knows_version_6(&request, has_requests, &copy)?;
+        }
         // An export has no request records, and shows the stored deadlines like any read.
         let measured_ends = if has_requests { copy.measured_ends } else { Default::default() };
         Ok::<_, Refusal>(RangeCopy { measured_ends, ..copy })
@@ -114,6 +118,28 @@ pub async fn start_backup(
         send_chunks(iter_chunks(header, items), sender, permit).await
     });
     Ok(ReceiverStream::new(receiver))
+}
+
+/// Refuses a client of an earlier release, unless it exports a range that has never had a transaction.
+///
+/// Such a client skips the queue entries that it cannot decode. Its backup has no `cluster_name`, and its restore, which
+/// first reads a copy with request records, does not mark the cluster as unfinished.
+fn check_client_knows_version_6(
+    request: &BackupRequest,
+    has_requests: bool,
+    copy: &RangeCopy,
+) -> Result<(), Refusal> {
+    if !request.knows_version_6 && (has_requests || has_had_transactions(&copy.store)) {
+        return Err(Refusal::invalid(
+            "at cluster version 6, a backup, export or restore by this client could be incomplete without an error; use the executable of the nodes' release, later than 0.4.0",
+        ));
+    }
+    Ok(())
+}
+
+fn has_had_transactions(store: &Store) -> bool {
+    store.get_transaction_progress().admitted_timestamp.is_some()
+        || store.iter_queued_keys().next().is_some()
 }
 
 /// Refuses the `copy` of a backup, which is a `query` with request records, if it may have only a part of a restore.
@@ -204,8 +230,7 @@ fn find_unsupported_content(request: &BackupRequest, copy: &RangeCopy) -> Option
     if !request.keeps_id_sets && needs_id_sets(copy) {
         return Some("removed or expired request IDs");
     }
-    let has_transactions = copy.store.get_transaction_progress().admitted_timestamp.is_some();
-    (has_transactions && !request.knows_queues).then_some("parts of transactions")
+    (has_had_transactions(&copy.store) && !request.knows_queues).then_some("parts of transactions")
 }
 
 /// Returns whether an ID that has executed could execute again after a restore of only the items of `copy`.

@@ -189,6 +189,9 @@ impl<'a> Target<'a> {
     /// Marks every range as unfinished until [`Self::resume_expiry`]. Returns false if the cluster version has no such mark.
     pub async fn start_restore(&mut self) -> Result<bool> {
         if !has_cluster_version(self.admin, ClusterVersion::V6).await? {
+            self.progress.report_notice(
+                "below cluster version 6 a cluster does not report an unfinished restore; if this command is interrupted, discard the cluster",
+            );
             return Ok(false);
         }
         // An earlier restore has ended with at most its version floor plus 1. The next floor is at least `max_version`, so the

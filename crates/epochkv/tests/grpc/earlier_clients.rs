@@ -19,7 +19,12 @@ async fn removal_backup_and_restore_of_earlier_command_lines_are_refused() {
     assert_refused(client.write("a", removal).await, Invalid, "upgrade the command line");
 
     let mut admin = AdminClient::new(connect_channel(&cluster).await);
-    let backup = proto::BackupRequest { range_id: 1, keeps_id_sets: false, ..Default::default() };
+    let backup = proto::BackupRequest {
+        range_id: 1,
+        keeps_id_sets: false,
+        knows_version_6: true,
+        ..Default::default()
+    };
     admin.backup(backup.clone()).await.unwrap();
     let arguments = ["request-id", "remove", "--all", "--older-than", "0s"];
     let output = create_client_command(&cluster).args(arguments).output().unwrap();
@@ -50,7 +55,12 @@ async fn removal_backup_and_restore_of_earlier_command_lines_are_refused() {
 async fn backup_of_an_earlier_command_line_is_refused_once_it_could_split_a_transaction() {
     let cluster = start_cluster(1).await;
     let mut admin = AdminClient::new(connect_channel(&cluster).await);
-    let backup = proto::BackupRequest { range_id: 1, keeps_id_sets: true, ..Default::default() };
+    let backup = proto::BackupRequest {
+        range_id: 1,
+        keeps_id_sets: true,
+        knows_version_6: true,
+        ..Default::default()
+    };
     let client = connect_client(&cluster, None).await;
     client.put("a", "1").await.unwrap();
     admin.backup(backup.clone()).await.unwrap();

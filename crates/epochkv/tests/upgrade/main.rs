@@ -4,6 +4,7 @@
 #[path = "../request_ids/cluster.rs"]
 mod clock_cluster;
 
+mod earlier_command_line;
 mod future_horizon;
 mod new_requests;
 mod recorded_bookings;
