@@ -8,7 +8,7 @@
 
 **Fix.** The command refuses directories that differ in `cluster_name`, in an epoch, in a restart of a range, or in the later boots of one node. See [the design](../../one-history.md).
 
-**Cost.** A node that has not run since a rename needs `--renamed-from`. Directories from below cluster version 6 have no name and no restarts, so only their epochs and boots are compared.
+**Cost.** A node that has not run since a rename needs `--renamed-from`. Directories from below cluster version 6 have no name and no restarts, so among themselves only their epochs and boots are compared.
 
 ## Record
 

@@ -24,7 +24,7 @@ use crate::{Error, ProgressReporter, Result};
 const WRITE_ITEM_COUNT: usize = 1024;
 
 const UNFINISHED_RESTORE_DEFECT: &str = "a restore had not finished in this range";
-const PARTIAL_TRANSACTION_DEFECT: &str = "a transaction is applied on only some of its keys, so the directories are from different moments, like snapshots of running nodes";
+const PARTIAL_TRANSACTION_DEFECT: &str = "a transaction is applied on only some of its keys, as in directories from different moments, like snapshots of running nodes";
 const UNCHECKED_TRANSACTIONS_DEFECT: &str = "below cluster version 6, directories from different moments can hold parts of transactions unnoticed; pass --latest-directories if none is an older copy";
 
 /// What the operator states about the data directories.
@@ -32,7 +32,8 @@ const UNCHECKED_TRANSACTIONS_DEFECT: &str = "below cluster version 6, directorie
 pub struct SalvageOptions {
     /// None of them is an older copy.
     pub are_latest: bool,
-    /// The `cluster_name` before a rename. A directory with any further name is that of a copy.
+    /// The `cluster_name` before a rename, and that of the directories that store none. A directory with any further name is
+    /// that of a copy.
     pub former_cluster_name: Option<String>,
 }
 
@@ -180,9 +181,11 @@ pub fn salvage_backup(
         .then_some(PARTIAL_TRANSACTION_DEFECT)
         .or((lacks_part_checksum && has_transactions && may_mix_moments)
             .then_some(UNCHECKED_TRANSACTIONS_DEFECT));
-    // An incomplete range explains a partial transaction. Otherwise nothing shows which range is the older one.
-    if let Some(defect) = defect.filter(|_| incomplete_keys.is_empty()) {
-        intervals.iter_mut().for_each(|interval| interval.description.defect = Some(defect.into()));
+    // Nothing shows which range is the older one. An incomplete range is the proven cause only if there are no two moments.
+    if let Some(defect) = defect.filter(|_| may_mix_moments || incomplete_keys.is_empty()) {
+        for interval in &mut intervals {
+            interval.description.defect.get_or_insert_with(|| defect.into());
+        }
         incomplete_keys = KeySet::from(&KeyInterval::default());
     }
     let effects = distribute_effects(

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+use epochkv_api::ClusterVersion;
 use epochkv_node::{DirectorySurvey, HistoryConflict, find_history_conflict};
 
 use crate::{Error, Result};
@@ -70,6 +71,19 @@ fn get_cluster_name(
         return Err(Error::Precondition(format!(
             "the data directories differ in cluster_name: {}; leave out those of a copy, or pass --renamed-from if the cluster was renamed",
             names.join(", ")
+        )));
+    }
+    // The version rises only while all nodes run, so this mix is usually a cluster and a copy that has rehearsed the upgrade.
+    let unnamed = surveys.iter().zip(paths).find(|(survey, _)| {
+        survey.find_cluster_version().is_some_and(|version| version < ClusterVersion::V6)
+    });
+    if let (Some((name, named_path)), Some((_, unnamed_path)), None) =
+        (names.first_key_value(), unnamed, former_name)
+    {
+        return Err(Error::Precondition(format!(
+            "{} has cluster_name {name:?}, and {} is from below cluster version 6 and stores none, so one may be of a copy; leave out those of a copy, or pass --renamed-from with the cluster_name before the upgrade if they are of one cluster",
+            named_path.display(),
+            unnamed_path.display()
         )));
     }
     Ok(names.into_keys().next().map(String::from))

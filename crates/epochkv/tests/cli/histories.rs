@@ -184,4 +184,12 @@ async fn salvage_of_directories_from_different_moments_is_incomplete() {
     runner.run_line("fault kill 1 2", 0);
     let [first, second] = [1, 2].map(|node| get_data_directory(&runner, node));
     runner.run_line(format!("salvage {} {} -o whole", first.display(), second.display()), 0);
+
+    // The missing keys of node 2 may explain the partial transaction, but two moments may too.
+    let report = runner.run_line(format!("salvage later {} -o partial", first.display()), 1);
+    assert!(report.get_text().contains("from different moments"), "{}", report.get_text());
+    let incomplete_keys = runner.run_json("restore partial --dry-run", 0)["incomplete_keys"].take();
+    assert_eq!(incomplete_keys, json!([{"start": "", "end": null}]));
+    let line = format!("salvage {} -o latest --latest-directories", first.display());
+    assert!(!runner.run_line(line, 1).get_text().contains("from different moments"));
 }

@@ -6,6 +6,7 @@ mod clock_cluster;
 
 mod earlier_command_line;
 mod future_horizon;
+mod histories;
 mod new_requests;
 mod recorded_bookings;
 mod recorder;
