@@ -18,6 +18,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A restore did not check the target's cluster version](backups/restore-into-earlier-version.md) | Fixed |
 | A | [A series removes old chains before the new one is durable](backups/series-directory-not-synced.md) | Fixed |
 | A | [A wrong clock of the command line set a restore's cutoff](backups/restore-cutoff-from-wrong-command-line.md) | Fixed |
+| A | [An interrupted `restore` of 0.4.0 into upgraded nodes looks healthy](backups/earlier-restore-is-unmarked.md) | Fixed |
 | A | [An interrupted restore looks healthy, and is backed up](backups/interrupted-restore-is-healthy.md) | Fixed |
 | A | [Backups lacked the expired request IDs, and depended on the source's clocks](backups/backup-expired-ids.md) | Partly fixed at 0.3.0 |
 | A | [In dependency order, a range's backup was a state that never existed](backups/backup-not-one-point.md) | Fixed |
@@ -25,6 +26,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [The timer of a copy extends and removes the original's chains](backups/copy-takes-over-series.md) | Fixed |
 | A | [The undo procedure deletes a good key, or stops](backups/undo-deletes-another-key.md) | Fixed |
 | A | [Two backups into one directory destroyed each other](backups/concurrent-backups.md) | Fixed |
+| A | [`backup` and `export` of 0.4.0 drop transactions at cluster version 6](backups/earlier-command-line-drops-transactions.md) | Fixed |
 | A | [`restore` exited with 0 although the target had answered a removed ID](backups/restore-ignored-removed-ids.md) | Fixed |
 | A | [`restore` exited with 0 without a key](backups/restore-omits-keys.md) | Fixed |
 | B | [A backup failed at its end if its only endpoint had died](backups/backup-endpoint-dies.md) | Fixed |
@@ -377,6 +379,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`salvage` called a range complete although a given log showed a later commit](salvage/salvage-ignores-lost-replica.md) | Fixed |
 | A | [`salvage` exits with 0 on an older copy of a directory](salvage/salvage-older-copy.md) | Fixed |
 | A | [`salvage` ignored an uncertain end of a move's target](salvage/salvage-successor-log-end.md) | Fixed |
+| A | [`salvage` mixes a cluster of 0.4.0 with its upgraded copy](salvage/salvage-mixes-upgraded-copy.md) | Fixed |
 | A | [`salvage` mixes a cluster with its copy](salvage/salvage-mixes-histories.md) | Fixed |
 | A | [`salvage` took a truncated segment for intact](salvage/salvage-truncated-segment.md) | Fixed |
 | A | [`salvage` trusted a second reading that differed from the first](salvage/salvage-second-reading.md) | Fixed |
@@ -384,6 +387,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`salvage` used a foreign file, ignored intact ones, and stopped at a file's error](salvage/salvage-sources.md) | Fixed |
 | C | [A damaged snapshot made a start need memory quadratic in a split's parts](salvage/salvage-start-quadratic-memory.md) | Fixed |
 | C | [A salvage needed CPU time quadratic in a split's parts](salvage/salvage-merge-cpu-time.md) | Fixed |
+| C | [With one directory missing, `salvage` lists too few keys](salvage/salvage-hides-partial-transactions.md) | Fixed |
 | C | [`salvage` calls an intact bare majority of an earlier release incomplete](salvage/salvage-rejects-intact-old-majority.md) | Open at 0.3.0 |
 | C | [`salvage` exited with 1 although it had written no backup](salvage/salvage-status-without-backup.md) | Fixed |
 
