@@ -33,9 +33,9 @@ pub use codec::DecodeError;
 pub use command::*;
 pub use expired_ids::ExpiredIdSet;
 pub use lifetime::{
-    Deadline, Expiry, ExpiryCondition, Hold, HoldAction, HoldEnd, HoldLeg, HoldRequest, HoldResult,
-    Lifetime, LifetimeOperation, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT, MeasuredDeadlines,
-    MeasuredEnds, MeasurementSummary, ReceiptKind, TimeBounds, hash_hold_id,
+    ClockStep, Deadline, DeadlineTime, Expiry, ExpiryCondition, Hold, HoldAction, HoldEnd, HoldLeg,
+    HoldRequest, HoldResult, Lifetime, LifetimeOperation, MAX_EXPIRY_MS, MAX_HOLD_LEG_COUNT,
+    MeasuredDeadlines, MeasuredEnds, MeasurementSummary, ReceiptKind, TimeBounds, hash_hold_id,
 };
 pub use packed_map::prefetch_value;
 pub use payload::{

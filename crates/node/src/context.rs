@@ -634,11 +634,22 @@ impl NodeContext {
                     boot,
                     monotonic_us,
                     wall_ms,
+                    step: self.deadline_clock.find_unsettled_step(now_us),
                 };
                 self.links.send_time_frame(sender, reading);
             }
-            FrameKind::TimeReading { prober_boot, probed_at_us, boot, monotonic_us, wall_ms } => {
+            FrameKind::TimeReading {
+                prober_boot,
+                probed_at_us,
+                boot,
+                monotonic_us,
+                wall_ms,
+                step,
+            } => {
                 if prober_boot == self.boot && probed_at_us <= now_us {
+                    if let Some(step) = step {
+                        self.deadline_clock.record_unsettled_step(step, probed_at_us, now_us);
+                    }
                     let time = Time { monotonic_us, wall_ms };
                     self.deadline_clock.record_answer((sender, boot), probed_at_us, time, now_us);
                 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::BytesMut;
+use epochkv_kv::DeadlineTime;
 use epochkv_runtime::CONNECTION_ALLOWANCE;
 
 use super::reply::{Reply, Version};
@@ -50,7 +51,7 @@ pub struct CommandQueue {
     /// A decaying maximum of the recent replies' sizes.
     value_estimate: Option<usize>,
     /// The time from which replies count the remaining time of a key.
-    pub unix_ms: u64,
+    pub time: Option<DeadlineTime>,
 }
 
 impl State {

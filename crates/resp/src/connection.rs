@@ -579,7 +579,7 @@ impl<'a> Connection<'a> {
     fn handle_responses(&mut self, responses: Vec<(u64, Response)>) {
         let max_size = self.get_max_pipeline_size();
         let cursors = &self.listener_state.cursors;
-        self.pipeline.set_unix_time(self.listener_state.context.node.get_deadline_time_ms());
+        self.pipeline.set_deadline_time(self.listener_state.context.node.find_deadline_time());
         for (tag, response) in responses {
             let response_size = response.get_size();
             if size_of::<Reply>() + response_size <= PRECHARGED_REPLY_SIZE {

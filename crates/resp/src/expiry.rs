@@ -1,7 +1,7 @@
 //! The times in the commands on expiry.
 
 use bytes::Bytes;
-use epochkv_kv::{Deadline, Expiry, ExpiryCondition, MAX_EXPIRY_MS};
+use epochkv_kv::{Deadline, DeadlineTime, Expiry, ExpiryCondition, MAX_EXPIRY_MS};
 
 use super::arguments::{
     CommandError, Keyword, MAX_QUOTED_SIZE, parse_integer_argument, truncate_at_nul,
@@ -54,11 +54,11 @@ impl TimeFormat {
         }
     }
 
-    /// Returns `deadline` as it is at the time `unix_ms`, rounded to the nearest unit.
-    pub fn format_deadline(self, deadline: Deadline, unix_ms: u64) -> i64 {
+    /// Returns `deadline` as it is at `time`, rounded to the nearest unit. Only a relative format needs `time`.
+    pub fn format_deadline(self, deadline: Deadline, time: Option<&DeadlineTime>) -> Option<i64> {
         let time_ms =
-            if self.is_relative() { deadline.get_remaining_ms(unix_ms) } else { deadline.unix_ms };
-        (time_ms as i64 + self.get_unit_ms() / 2) / self.get_unit_ms()
+            if self.is_relative() { time?.get_remaining_ms(deadline) } else { deadline.unix_ms };
+        Some((time_ms as i64 + self.get_unit_ms() / 2) / self.get_unit_ms())
     }
 }
 

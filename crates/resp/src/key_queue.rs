@@ -149,7 +149,7 @@ impl KeyQueue {
                 for response in std::iter::repeat_n(response, submission.command_count) {
                     let sequence = self.sequences.pop_front().expect("a request has its commands");
                     let reply =
-                        commands.get_task(sequence).format_reply(response, commands.unix_ms);
+                        commands.get_task(sequence).format_reply(response, commands.time.as_ref());
                     has_failed |= commands.set_reply(sequence, reply, max_size);
                 }
                 has_failed
@@ -175,7 +175,7 @@ impl KeyQueue {
                 // The range does not share this node's time. A read or a write under `ONCE` needs no generated ID by itself.
                 self.max_step_count = 1;
             } else if let Some(task) = task {
-                let reply = task.format_result(result, commands.unix_ms);
+                let reply = task.format_result(result, commands.time.as_ref());
                 has_failed |= commands.set_reply(sequence, reply, max_size);
                 self.sequences.pop_front();
             }

@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
-use epochkv_kv::{Command, Operation};
+use epochkv_kv::{Command, DeadlineTime, Operation};
 use epochkv_node::{Refusal, Request, Response};
 use epochkv_runtime::{CONNECTION_ALLOWANCE, REQUEST_OVERHEAD};
 
@@ -102,8 +102,8 @@ impl Pipeline {
     }
 
     /// Sets the time from which the following replies count the remaining time of a key.
-    pub fn set_unix_time(&mut self, unix_ms: u64) {
-        self.commands.unix_ms = unix_ms;
+    pub fn set_deadline_time(&mut self, time: Option<DeadlineTime>) {
+        self.commands.time = time;
     }
 
     /// Appends a command that already has its reply.
@@ -270,7 +270,7 @@ impl Pipeline {
             (Some(task @ Task::Scan { .. }), response) => {
                 self.finish_scan(
                     sequence,
-                    task.format_reply(response, self.commands.unix_ms),
+                    task.format_reply(response, self.commands.time.as_ref()),
                     max_size,
                 );
             }

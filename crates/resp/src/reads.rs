@@ -1,6 +1,6 @@
 //! The commands that read one key.
 
-use epochkv_kv::{Condition, LifetimeOperation, Operation, ReadResult, WriteResult};
+use epochkv_kv::{Condition, DeadlineTime, LifetimeOperation, Operation, ReadResult, WriteResult};
 
 use super::expiry::TimeFormat;
 use super::reply::Reply;
@@ -27,19 +27,19 @@ impl ReadCommand {
         }
     }
 
-    /// Returns the reply at the time `unix_ms` for the `result` of [`Self::create_operation`].
-    pub fn format_result(self, result: WriteResult, unix_ms: u64) -> Reply {
+    /// Returns the reply at `time` for the `result` of [`Self::create_operation`].
+    pub fn format_result(self, result: WriteResult, time: Option<&DeadlineTime>) -> Reply {
         let lifetime =
             matches!(self, Self::Deadline(_)).then(|| result.decode_lifetime()).flatten();
         let value = result.was_present.then(|| result.previous_value.unwrap_or_default());
         self.format_reply(
             ReadResult { value, version: result.version, lifetime: lifetime.unwrap_or_default() },
-            unix_ms,
+            time,
         )
     }
 
-    /// Returns the reply at the time `unix_ms` for a key in `state`.
-    pub fn format_reply(self, state: ReadResult, unix_ms: u64) -> Reply {
+    /// Returns the reply at `time` for a key in `state`.
+    pub fn format_reply(self, state: ReadResult, time: Option<&DeadlineTime>) -> Reply {
         let value = state.value;
         match self {
             Self::Get => Reply::from_value(value),
@@ -47,11 +47,17 @@ impl ReadCommand {
             Self::Exists => Reply::Integer(value.is_some().into()),
             Self::Length => Reply::Integer(value.map_or(0, |value| value.len() as i64)),
             Self::Type => Reply::Status(if value.is_some() { "string" } else { "none" }),
-            Self::Deadline(format) => Reply::Integer(match state.lifetime.find_deadline() {
-                Some(deadline) => format.format_deadline(deadline, unix_ms),
-                None if value.is_some() => -1,
-                None => -2,
-            }),
+            Self::Deadline(format) => match state.lifetime.find_deadline() {
+                Some(deadline) => format.format_deadline(deadline, time).map_or_else(
+                    || {
+                        Reply::from_error(
+                            "UNAVAILABLE the node has not read the other nodes' clocks yet; retry",
+                        )
+                    },
+                    Reply::Integer,
+                ),
+                None => Reply::Integer(if value.is_some() { -1 } else { -2 }),
+            },
         }
     }
 }

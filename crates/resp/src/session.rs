@@ -330,7 +330,7 @@ impl<'a> Session<'a> {
         name: &'static str,
     ) -> Result<Action, CommandError> {
         if task.keys.is_empty() {
-            return Ok(Action::Reply(task.format_applied(&[], 0)));
+            return Ok(Action::Reply(task.format_applied(&[], None)));
         }
         // The token file may have been reloaded since the commands were queued.
         self.require_role(if task.is_write { Role::Write } else { Role::Read }, name)?;

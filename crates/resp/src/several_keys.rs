@@ -3,7 +3,9 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use epochkv_kv::{Condition, LifetimeOperation, Operation, OperationResult, TransactionOperation};
+use epochkv_kv::{
+    Condition, DeadlineTime, LifetimeOperation, Operation, OperationResult, TransactionOperation,
+};
 
 use super::arguments::CommandError;
 use super::catalog::{Handler, Specification};
@@ -161,24 +163,28 @@ impl CommandFormat {
         !matches!(self, Self::Constant(_) | Self::Keys(KeysCommand::Set | KeysCommand::SetIfAbsent))
     }
 
-    /// Returns the reply at the time `unix_ms` for the `results` of the command's operations in an applied transaction.
-    pub fn format_reply(&self, results: &[OperationResult], unix_ms: u64) -> Reply {
-        self.find_reply(results, unix_ms).unwrap_or_else(|| {
+    /// Returns the reply at `time` for the `results` of the command's operations in an applied transaction.
+    pub fn format_reply(&self, results: &[OperationResult], time: Option<&DeadlineTime>) -> Reply {
+        self.find_reply(results, time).unwrap_or_else(|| {
             Reply::from_error(
                 "NORESULT the transaction was applied, but its values are too large to return, or an operator has removed a request record",
             )
         })
     }
 
-    fn find_reply(&self, results: &[OperationResult], unix_ms: u64) -> Option<Reply> {
+    fn find_reply(
+        &self,
+        results: &[OperationResult],
+        time: Option<&DeadlineTime>,
+    ) -> Option<Reply> {
         let mut results = results.iter().map(|result| result.find_exact().cloned());
         Some(match self {
             Self::Constant(reply) => reply.clone(),
-            Self::Read(command) => command.format_result(results.next()??, unix_ms),
+            Self::Read(command) => command.format_result(results.next()??, time),
             Self::Write(format) => format.format_reply(results.next()??),
             Self::Keys(KeysCommand::Get) => {
                 let values =
-                    results.map(|result| Some(ReadCommand::Get.format_result(result?, unix_ms)));
+                    results.map(|result| Some(ReadCommand::Get.format_result(result?, time)));
                 Reply::Array(values.collect::<Option<_>>()?)
             }
             Self::Keys(KeysCommand::Exists | KeysCommand::Delete) => Reply::Integer(

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
 use epochkv_kv::{
-    BatchStep, Command, Operation, Scan, TransactionOperation, WriteResult, format_request_id,
+    BatchStep, Command, DeadlineTime, Operation, Scan, TransactionOperation, WriteResult,
+    format_request_id,
 };
 use epochkv_node::{Refusal, Request, Response};
 use epochkv_platform::{AccessError, Grant};
@@ -173,33 +174,33 @@ impl Task {
         }
     }
 
-    /// Returns the reply at the time `unix_ms` for the `result` of this task's write or step.
-    pub fn format_result(&self, result: WriteResult, unix_ms: u64) -> Reply {
+    /// Returns the reply at `time` for the `result` of this task's write or step.
+    pub fn format_result(&self, result: WriteResult, time: Option<&DeadlineTime>) -> Reply {
         match self {
             Self::Write { format, .. } => format.format_reply(result),
-            Self::Read { command, .. } => command.format_result(result, unix_ms),
+            Self::Read { command, .. } => command.format_result(result, time),
             Self::Scan { .. } | Self::Transaction(_) | Self::Script(_) => {
                 panic!("{self:?} has no write result")
             }
         }
     }
 
-    /// Returns the reply at the time `unix_ms` for the node's `response`, which is neither a page nor the results of a batch.
-    pub fn format_reply(&self, response: Response, unix_ms: u64) -> Reply {
+    /// Returns the reply at `time` for the node's `response`, which is neither a page nor the results of a batch.
+    pub fn format_reply(&self, response: Response, time: Option<&DeadlineTime>) -> Reply {
         match (self, response) {
             (Self::Read { command, .. }, Response::Get(result)) => {
-                command.format_reply(result, unix_ms)
+                command.format_reply(result, time)
             }
             (Self::Transaction(transaction), Response::Transaction(result)) => {
-                transaction.format_reply(result, unix_ms)
+                transaction.format_reply(result, time)
             }
             (Self::Transaction(transaction), Response::Refused(Refusal::Invalid(reason))) => {
                 transaction.format_error(CommandError::Invalid(reason))
             }
             (Self::Read { command, .. }, Response::Transaction(result)) => {
-                CommandFormat::Read(*command).format_reply(&result.operations, unix_ms)
+                CommandFormat::Read(*command).format_reply(&result.operations, time)
             }
-            (_, Response::Write(result)) => self.format_result(result, unix_ms),
+            (_, Response::Write(result)) => self.format_result(result, time),
             (_, Response::Refused(Refusal::Invalid(reason))) => {
                 Reply::from_error(format_args!("ERR {reason}"))
             }

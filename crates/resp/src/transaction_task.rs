@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use epochkv_kv::{
-    Condition, InvalidCommand, Operation, OperationResult, Transaction, TransactionOperation,
-    TransactionResult, TransactionStatus, WriteStatus,
+    Condition, DeadlineTime, InvalidCommand, Operation, OperationResult, Transaction,
+    TransactionOperation, TransactionResult, TransactionStatus, WriteStatus,
 };
 
 use super::arguments::CommandError;
@@ -139,10 +139,10 @@ impl TransactionTask {
         }
     }
 
-    /// Returns the reply at the time `unix_ms` for `result`. That of a `WATCH` also stores the versions.
-    pub fn format_reply(&self, result: TransactionResult, unix_ms: u64) -> Reply {
+    /// Returns the reply at `time` for `result`. That of a `WATCH` also stores the versions.
+    pub fn format_reply(&self, result: TransactionResult, time: Option<&DeadlineTime>) -> Reply {
         let status = match result.status {
-            TransactionStatus::Applied => return self.format_applied(&result.operations, unix_ms),
+            TransactionStatus::Applied => return self.format_applied(&result.operations, time),
             TransactionStatus::Aborted => return self.format_aborted(&result),
             TransactionStatus::Cancelled => WriteStatus::Cancelled,
             TransactionStatus::IdExpired => WriteStatus::IdExpired,
@@ -151,13 +151,17 @@ impl TransactionTask {
         find_status_error(status).expect("a status of the request ID is an error")
     }
 
-    /// Returns the reply at the time `unix_ms` for an applied transaction whose operations have `results`.
-    pub fn format_applied(&self, results: &[OperationResult], unix_ms: u64) -> Reply {
+    /// Returns the reply at `time` for an applied transaction whose operations have `results`.
+    pub fn format_applied(
+        &self,
+        results: &[OperationResult],
+        time: Option<&DeadlineTime>,
+    ) -> Reply {
         let (checks, mut results) = results.split_at(self.watched_versions.len());
         let mut replies = self.formats.iter().map(|(format, count)| {
             format.format_reply(
                 results.split_off(..*count).expect("each operation has a result"),
-                unix_ms,
+                time,
             )
         });
         match self.kind {

@@ -199,7 +199,7 @@ impl CoreLoop {
             self.node.flush()
         };
         self.handle.set_request_id_offset(self.node.get_request_id_offset_ms());
-        self.handle.set_deadline_offset(self.node.get_deadline_offset_ms());
+        self.handle.set_deadline_time(self.node.find_deadline_time());
         self.handle.set_cluster_version(self.node.get_cluster_version());
         self.check_identity(&outputs)?;
         self.release_outputs(outputs);

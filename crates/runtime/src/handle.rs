@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicI64, AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use epochkv_kv::DeadlineTime;
 use epochkv_node::{ClusterVersion, Intake, JobResult, Node, Refusal, Request, Response};
 use epochkv_platform::FaultInjector;
 use parking_lot::{Condvar, Mutex};
@@ -112,8 +113,8 @@ struct HandleState {
     cluster_id: Arc<OnceLock<u64>>,
     /// [`Node::get_request_id_offset_ms`], or [`NO_OFFSET`].
     request_id_offset_ms: AtomicI64,
-    /// [`Node::get_deadline_offset_ms`], or [`NO_OFFSET`].
-    deadline_offset_ms: AtomicI64,
+    /// [`Node::find_deadline_time`].
+    deadline_time: Mutex<Option<(DeadlineTime, u64)>>,
     cluster_version: AtomicU8,
     memory_budget: MemoryBudget,
     watch_queue: WatchQueue,
@@ -141,7 +142,7 @@ impl NodeHandle {
             stall_report: Notify::new(),
             cluster_id: Arc::default(),
             request_id_offset_ms: AtomicI64::new(NO_OFFSET),
-            deadline_offset_ms: AtomicI64::new(NO_OFFSET),
+            deadline_time: Mutex::default(),
             cluster_version: AtomicU8::new(ClusterVersion::V1.0),
             memory_budget: MemoryBudget::new(buffer_bytes),
             watch_queue: WatchQueue::default(),
@@ -294,8 +295,9 @@ impl NodeHandle {
         self.0.request_id_offset_ms.store(offset_ms.unwrap_or(NO_OFFSET), Ordering::Relaxed);
     }
 
-    pub(super) fn set_deadline_offset(&self, offset_ms: Option<i64>) {
-        self.0.deadline_offset_ms.store(offset_ms.unwrap_or(NO_OFFSET), Ordering::Relaxed);
+    /// For the core thread: publishes [`Node::find_deadline_time`].
+    pub fn set_deadline_time(&self, time: Option<(DeadlineTime, u64)>) {
+        *self.0.deadline_time.lock() = time;
     }
 
     /// For the core thread: publishes the cluster version.
@@ -318,10 +320,11 @@ impl NodeHandle {
         find_time_ms(&self.0.request_id_offset_ms)
     }
 
-    /// Returns the Unix time at which a new duration starts, and from which a reply counts the remaining time. It is this
-    /// machine's time until the node knows the cluster's.
-    pub fn get_deadline_time_ms(&self) -> u64 {
-        find_time_ms(&self.0.deadline_offset_ms).unwrap_or_else(epochkv_client::get_unix_ms)
+    /// Returns the time of deadlines, once the node has readings of the other clocks.
+    pub fn find_deadline_time(&self) -> Option<DeadlineTime> {
+        let (time, published_at_us) = self.0.deadline_time.lock().clone()?;
+        let now_ms = epochkv_platform::clock::get_monotonic_us() / 1000;
+        Some(time.add_elapsed_time(now_ms.saturating_sub(published_at_us / 1000)))
     }
 
     /// Like [`Self::find_request_id_time_ms`], with this machine's time until then.

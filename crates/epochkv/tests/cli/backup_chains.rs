@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use epochkv_kv::{Operation, RestoredRecord};
 use epochkv_local_cluster::ClusterOptions;
@@ -35,10 +35,14 @@ pub fn read_export(runner: &Runner, options: &str) -> String {
     runner.run_line(format!("export {options}"), 0).get_text().into()
 }
 
+/// The timeout of a command.
+const MAX_WRITE_DELAY: Duration = Duration::from_secs(10);
+
 /// Asserts that the CSV export of a backup equals `expected`, that of its source. A deadline may be later by the time that
-/// its write took to the copied replica, which is less than the timeout of the command.
+/// its write took to the copied replica, which the caller has measured as at most `max_delay`.
 #[track_caller]
-pub fn assert_backup_export(actual: &str, expected: &str) {
+pub fn assert_backup_export(actual: &str, expected: &str, max_delay: Duration) {
+    let max_delay_ms = max_delay.min(MAX_WRITE_DELAY).as_millis() as u64;
     fn split_deadline(line: &str) -> (&str, u64) {
         match line.rsplit_once(':') {
             Some((start, unix_ms)) if start.ends_with(",hold") || start.ends_with(",expires") => {
@@ -53,7 +57,7 @@ pub fn assert_backup_export(actual: &str, expected: &str) {
     {
         assert_eq!(actual.0, expected.0);
         assert!(
-            (expected.1..expected.1 + 10_000).contains(&actual.1),
+            (expected.1..=expected.1 + max_delay_ms).contains(&actual.1),
             "{actual:?}, expected {expected:?}"
         );
     }
@@ -62,7 +66,7 @@ pub fn assert_backup_export(actual: &str, expected: &str) {
 /// Restores the backup `name` of `source` into a new cluster, whose export must then be `expected`.
 pub async fn check_restore(source: &Runner, name: &str, expected: &str) -> Runner {
     let backup_export = read_export(source, &format!("--from-backup {name}"));
-    assert_backup_export(&backup_export, expected);
+    assert_backup_export(&backup_export, expected, Duration::ZERO);
     let target = Runner::start(1).await;
     target.run_line(format!("restore {}", source.get_path(name).display()), 0);
     assert!(read_export(&target, "") == backup_export);
@@ -75,9 +79,9 @@ fn get_location(report: &Value) -> &str {
 
 /// Returns a time that follows every finished backup, and precedes every later one.
 fn get_time_argument() -> String {
-    std::thread::sleep(std::time::Duration::from_millis(50));
+    std::thread::sleep(Duration::from_millis(50));
     let now = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
-    std::thread::sleep(std::time::Duration::from_millis(50));
+    std::thread::sleep(Duration::from_millis(50));
     now
 }
 
@@ -86,6 +90,7 @@ async fn chain_has_only_changes_and_restores_deletions_requests_and_lifetimes_ac
     let source = start_source(3, &[]).await;
     source.write_file("capacity.csv", create_counter_csv(5_000));
     source.run_line("import capacity.csv", 0);
+    let write_start = Instant::now();
     source.run_line("hold create hold/ended cap/000001 1 --ttl 1h --request-id ended", 0);
     take_settled_backup(&source, "full").await;
     let full_export = read_export(&source, "");
@@ -95,11 +100,14 @@ async fn chain_has_only_changes_and_restores_deletions_requests_and_lifetimes_ac
     source.run_line("del cap/000009", 0);
     source.run_line("range split cap/002000 cap/004000", 0);
     let first = source.run_json("backup first --base full", 0);
+    // A replica outside the write's majority may append it until its copy.
+    let first_delay = write_start.elapsed();
     assert_eq!((&first["key_count"], &first["request_count"]), (&1.into(), &3.into()), "{first}");
     let first_export = read_export(&source, "");
 
     source.run_line("put cap/000009 recreated", 0);
     source.run_line("hold release hold/ended ended", 0);
+    let write_start = Instant::now();
     source.run_line("hold create hold/open cap/004500 3 --ttl 1h --request-id open", 0);
     source.run_line("put session x --ttl 1h", 0);
     let deleted_version = source.run_json("del cap/000007", 0)["version"].as_u64();
@@ -107,15 +115,18 @@ async fn chain_has_only_changes_and_restores_deletions_requests_and_lifetimes_ac
     source.run_line("range pin --prefix cap/004 --protocol leaderless", 0);
     source.run_line("fault kill 1", 0);
     source.run_line("backup second --base first --timeout 1m", 0);
+    let second_delay = write_start.elapsed();
 
-    assert_backup_export(&read_export(&source, "--from-backup full"), &full_export);
-    assert_backup_export(&read_export(&source, "--from-backup first"), &first_export);
+    assert_backup_export(&read_export(&source, "--from-backup full"), &full_export, first_delay);
+    assert_backup_export(&read_export(&source, "--from-backup first"), &first_export, first_delay);
     let prefix = "--prefix cap/0025";
     assert_eq!(
         read_export(&source, &format!("--from-backup second {prefix}")).lines().count(),
         100
     );
-    let target = check_restore(&source, "second", &read_export(&source, "")).await;
+    let second_export = read_export(&source, "--from-backup second");
+    assert_backup_export(&second_export, &read_export(&source, ""), second_delay);
+    let target = check_restore(&source, "second", &second_export).await;
     assert_eq!(target.run_json("reserve cap/000007 2 --request-id booking", 0), booking);
     assert!(target.run_json("get cap/000007", 1)["version"].as_u64() > deleted_version);
     let line = "hold confirm hold/ended ended";

@@ -217,10 +217,15 @@ impl<F: Fn() + Sync> ProgressReporter for LastRecordHook<F> {
 async fn holds_and_deadlines_are_restored_and_expire_only_after_the_restore() {
     let source = Runner::start(1).await;
     source.run_line("put leg 10", 0);
-    source.run_line("hold create hold/long leg 1 --ttl 1h --request-id long", 0);
+    let measure_write = |line: &str| {
+        let start_time = std::time::Instant::now();
+        source.run_line(line, 0);
+        start_time.elapsed()
+    };
+    let hold_delay = measure_write("hold create hold/long leg 1 --ttl 1h --request-id long");
     source.run_line("hold create hold/ended leg 1 --ttl 1h --request-id ended", 0);
     source.run_line("hold release hold/ended ended", 0);
-    source.run_line("put session/long x --ttl 1h", 0);
+    let max_delay = hold_delay.max(measure_write("put session/long x --ttl 1h"));
     source.run_line("hold create hold/short leg 3 --ttl 4s", 0);
     source.run_line("put session/short x --ttl 4s", 0);
     source.run_line("backup backup", 0);
@@ -255,7 +260,11 @@ async fn holds_and_deadlines_are_restored_and_expire_only_after_the_restore() {
     })
     .await;
     let exports = [&target, &source].map(|runner| runner.run_line("export", 0));
-    super::backup_chains::assert_backup_export(exports[0].get_text(), exports[1].get_text());
+    super::backup_chains::assert_backup_export(
+        exports[0].get_text(),
+        exports[1].get_text(),
+        max_delay,
+    );
     let line = "hold confirm hold/ended ended";
     assert_eq!(target.run_line(line, 1).stderr, source.run_line(line, 1).stderr);
     target.run_line("hold release hold/long long", 0);

@@ -73,6 +73,14 @@ fn compute_content<'a>(
             require(is_covered, WriteStatus::HoldMismatch)?;
             return compute_content(operation, state);
         }
+        LifetimeOperation::AfterClockSteps { operation, steps } => {
+            let lifetime = match state.lifetime {
+                Lifetime::Expiring(deadline) => Lifetime::Expiring(deadline.apply_steps(steps)),
+                Lifetime::Hold(deadline) => Lifetime::Hold(deadline.apply_steps(steps)),
+                lifetime => lifetime,
+            };
+            return compute_content(operation, KeyRecord { lifetime, ..state });
+        }
         LifetimeOperation::ReturnUnits { .. } => unreachable!("evaluate_change handles a return"),
         LifetimeOperation::ConfirmHold { hold_id } => {
             check_hold_id(hold_id, state)?;

@@ -3,6 +3,7 @@
 //! A key's [`Lifetime`] is a part of its record. No command reads a clock: the node that takes a request converts its
 //! duration into a deadline, and a key stays present until a logged command deletes it.
 
+mod deadline_time;
 mod evaluation;
 mod hold;
 mod measured_ends;
@@ -11,6 +12,7 @@ mod receipt;
 
 use serde::{Deserialize, Serialize};
 
+pub use deadline_time::{ClockStep, DeadlineTime};
 pub(crate) use evaluation::evaluate_lifetime_operation;
 pub use evaluation::hash_hold_id;
 pub use hold::{Hold, HoldAction, HoldLeg, HoldRequest, HoldResult, MAX_HOLD_LEG_COUNT};

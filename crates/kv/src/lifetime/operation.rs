@@ -5,7 +5,7 @@ use epochkv_types::KeySet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Expiry, TimeBounds};
+use super::{ClockStep, Expiry, TimeBounds};
 use crate::validation::{get_condition_size, validate_request_id_size};
 use crate::{Condition, InvalidCommand, Operation};
 
@@ -139,6 +139,14 @@ pub enum LifetimeOperation {
         /// The units of the leg.
         amount: u32,
     },
+    /// Since cluster version 6: `operation`, on the key's deadline in the time after `steps`. It has the fingerprint of
+    /// `operation`.
+    AfterClockSteps {
+        /// An operation that compares the end of a new duration with the key's deadline.
+        operation: Box<Self>,
+        /// The steps that have not settled on the node that has taken the request.
+        steps: Vec<ClockStep>,
+    },
 }
 
 impl From<LifetimeOperation> for Operation {
@@ -164,6 +172,22 @@ impl Operation {
             **operation =
                 OnCoveredHold { operation: operation.clone(), allowed_keys: allowed_keys.clone() };
         }
+    }
+
+    /// Makes an operation that compares a new duration with the key's deadline convert that by `steps`. Returns whether it
+    /// has changed the operation, which then needs cluster version 6.
+    pub fn apply_clock_steps(&mut self, steps: &[ClockStep]) -> bool {
+        let compares_duration = self.compares_duration();
+        let Self::Lifetime(operation) = self else { return false };
+        let is_affected = !steps.is_empty()
+            && (compares_duration
+                || matches!(operation.get_unrestricted(), LifetimeOperation::ExtendHold { .. }));
+        if is_affected {
+            let steps = steps.to_vec();
+            **operation =
+                LifetimeOperation::AfterClockSteps { operation: operation.clone(), steps };
+        }
+        is_affected
     }
 
     /// Returns whether this is the expiry of a key or of a hold, or the correction of a deadline.
@@ -198,9 +222,14 @@ impl Operation {
 }
 
 impl LifetimeOperation {
-    /// Returns the content of [`Self::OnCoveredHold`], or else this operation.
-    pub(crate) fn get_unrestricted(&self) -> &Self {
-        if let Self::OnCoveredHold { operation, .. } = self { operation } else { self }
+    /// Returns the content of [`Self::OnCoveredHold`] and [`Self::AfterClockSteps`], or else this operation.
+    pub fn get_unrestricted(&self) -> &Self {
+        match self {
+            Self::OnCoveredHold { operation, .. } | Self::AfterClockSteps { operation, .. } => {
+                operation.get_unrestricted()
+            }
+            _ => self,
+        }
     }
 
     /// Returns whether this operation applies to a hold.
@@ -231,7 +260,7 @@ impl LifetimeOperation {
     /// Returns whether the result has a `previous_value`.
     pub fn returns_value(&self) -> bool {
         matches!(
-            self,
+            self.get_unrestricted(),
             Self::GetLifetime
                 | Self::GetMarkedLifetime
                 | Self::StoreReceipt { .. }
@@ -244,7 +273,7 @@ impl LifetimeOperation {
     /// Returns whether the operation stores a new value, or a request record with a value.
     pub(crate) fn may_grow_data(&self) -> bool {
         matches!(
-            self,
+            self.get_unrestricted(),
             Self::Put { .. }
                 | Self::CreateHold { .. }
                 | Self::StoreReceipt { .. }
@@ -258,7 +287,9 @@ impl LifetimeOperation {
             | Self::SetExpiry { expiry, .. }
             | Self::ExtendHold { expiry, .. }
             | Self::CreateHold { expiry, .. } => Some(expiry),
-            Self::OnCoveredHold { operation, .. } => operation.find_expiry_mut(),
+            Self::OnCoveredHold { operation, .. } | Self::AfterClockSteps { operation, .. } => {
+                operation.find_expiry_mut()
+            }
             _ => None,
         }
     }
@@ -296,6 +327,7 @@ impl LifetimeOperation {
             Self::OnCoveredHold { operation, allowed_keys } => {
                 [allowed_keys.get_size(), operation.get_value_sizes()[1]]
             }
+            Self::AfterClockSteps { operation, .. } => operation.get_value_sizes(),
             Self::SetExpiry { .. }
             | Self::ReturnUnits { .. }
             | Self::GetLifetime
@@ -320,7 +352,9 @@ impl LifetimeOperation {
                 Expiry::Relative(deadline) if deadline.ttl_ms > 0 => expiry.validate_range(),
                 _ => Err(InvalidCommand::HoldDuration),
             },
-            Self::OnCoveredHold { operation, .. } => operation.validate_arguments(),
+            Self::OnCoveredHold { operation, .. } | Self::AfterClockSteps { operation, .. } => {
+                operation.validate_arguments()
+            }
             _ => Ok(()),
         }
     }

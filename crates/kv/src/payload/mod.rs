@@ -286,6 +286,10 @@ pub fn visit_encoded_durations(payload: &[u8], mut visit: impl FnMut(CommandDura
                 condition: ExpiryCondition::Later,
                 ..
             } => (Deadline { ttl_ms: 0, ..deadline }, None, true),
+            // The correction is early too if its origin was suspended, so it inherits the key's measurements.
+            LifetimeOperation::CorrectDeadline { corrected_ms, .. } => {
+                (Deadline { unix_ms: corrected_ms, ttl_ms: 0 }, None, true)
+            }
             LifetimeOperation::Put { expiry: Expiry::Relative(deadline), .. } => {
                 (deadline, None, false)
             }
@@ -465,7 +469,7 @@ impl Change<'_> {
         match self {
             Self::Get | Self::Put { returns_previous: true, .. } => true,
             Self::Lifetime(operation) => matches!(
-                **operation,
+                operation.get_unrestricted(),
                 LifetimeOperation::Put { returns_previous: true, .. }
                     | LifetimeOperation::SetExpiry { returns_previous: true, .. }
                     | LifetimeOperation::ValidateRead { .. }

@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use epochkv_consensus::{BootId, NodeId};
-use epochkv_kv::{Deadline, TimeBounds};
+use epochkv_kv::{ClockStep, Deadline, DeadlineTime, TimeBounds};
 
 use crate::Time;
+use crate::format::UnsettledStep;
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 pub(super) const MAX_DRIFT_MS: i64 = 15_000;
@@ -61,9 +62,10 @@ struct Estimate {
 }
 
 /// The time from before a forward step of most clocks, which may be wrong. The durations that have started at it keep it.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 struct EarlierTime {
-    starts_ms: RangeInclusive<u64>,
+    /// See [`ClockStep::last_start_ms`].
+    last_start_ms: u64,
     offset_ms: i64,
     /// The monotonic time at which the step has settled.
     settled_at_us: u64,
@@ -99,6 +101,8 @@ pub(crate) struct DeadlineClock {
     /// Whether too few clocks have reported to repeat `estimate`.
     is_outdated: bool,
     last_majority: Option<Estimate>,
+    /// The same from before the first probes. It counts if those reach no majority.
+    gossip_majority: Option<Estimate>,
     /// A majority of the clocks was read after this monotonic time, and was not ahead of `estimate`.
     confirmed_since_us: u64,
     /// The monotonic time of the last step or pause of an own clock.
@@ -107,8 +111,10 @@ pub(crate) struct DeadlineClock {
     last_pause: (i64, u64),
     /// The latest passed offset that no minority of slow clocks has lowered.
     steady_offset_ms: Option<i64>,
-    /// The lowest start of a duration since the last step of most clocks.
-    first_start_ms: u64,
+    /// The first time that this boot has got from a majority. It has seen no earlier step.
+    first_passed_ms: Option<u64>,
+    /// The highest start of a duration before the last step of most clocks.
+    last_start_ms: u64,
     earlier_times: VecDeque<EarlierTime>,
 }
 
@@ -120,6 +126,17 @@ impl Estimate {
     /// With silent nodes, one fast clock can set the present offset, and would extend a deadline by its error.
     fn is_agreed(self) -> bool {
         self.present_offset_ms <= self.passed_offset_ms.saturating_add(MAX_DRIFT_MS)
+    }
+}
+
+impl EarlierTime {
+    /// Returns a time that ends no duration earlier than this one or `other` does.
+    fn merge_with(self, other: Self) -> Self {
+        Self {
+            last_start_ms: self.last_start_ms.max(other.last_start_ms),
+            offset_ms: self.offset_ms.min(other.offset_ms),
+            settled_at_us: self.settled_at_us.max(other.settled_at_us),
+        }
     }
 }
 
@@ -221,6 +238,31 @@ impl DeadlineClock {
         self.update_estimate(now_us);
     }
 
+    /// Takes the `step` in the answer to the probe from `probed_at_us`, if it has preceded this boot's first time.
+    pub fn record_unsettled_step(&mut self, step: UnsettledStep, probed_at_us: u64, now_us: u64) {
+        let time = EarlierTime {
+            last_start_ms: step.last_start_ms,
+            offset_ms: (step.earlier_ms as i64).wrapping_sub((now_us / 1000) as i64),
+            settled_at_us: probed_at_us.saturating_add(step.settling_ms.saturating_mul(1000)),
+        };
+        let is_known = self.earlier_times.iter().any(|known| {
+            known.last_start_ms.saturating_add(STEP_DURATION_MS) >= time.last_start_ms
+                && known.offset_ms <= time.offset_ms.saturating_add(MAX_DRIFT_MS)
+        });
+        if !is_known && self.first_passed_ms.is_none_or(|first_ms| first_ms > time.last_start_ms) {
+            self.add_earlier_time(time);
+        }
+    }
+
+    fn add_earlier_time(&mut self, mut time: EarlierTime) {
+        if self.earlier_times.len() == MAX_EARLIER_TIME_COUNT
+            && let Some(last) = self.earlier_times.pop_back()
+        {
+            time = time.merge_with(last);
+        }
+        self.earlier_times.push_back(time);
+    }
+
     fn store_reading(&mut self, node: NodeId, reading: Reading, is_probed: bool) {
         let is_newer = self.readings.get(&node).is_none_or(|stored| {
             stored.reading.requested_at_us < reading.requested_at_us
@@ -286,16 +328,30 @@ impl DeadlineClock {
             offsets_ms.sort_unstable();
             offsets_ms
         };
-        let lower_ms = sort_offsets(StoredReading::get_min_offset_ms)[quorum_size - 1];
+        let lower_offsets_ms = sort_offsets(StoredReading::get_min_offset_ms);
         let upper_offsets_ms = sort_offsets(StoredReading::get_max_offset_ms);
-        let mut estimate = Estimate {
-            // One node's monotonic clock shows a pause, and must not end a duration alone.
-            passed_offset_ms: sort_offsets(|stored| *stored.reading.wall_offsets_ms.start())
-                [count - quorum_size],
-            present_offset_ms: own_ms.max(lower_ms).min(upper_offsets_ms[quorum_size - 1]),
+        // One node's monotonic clock shows a pause, and must not end a duration alone.
+        let passed_offsets_ms = sort_offsets(|stored| *stored.reading.wall_offsets_ms.start());
+        let compute_estimate = |quorum_size: usize| {
+            let lower_ms = lower_offsets_ms[quorum_size - 1];
+            Estimate {
+                passed_offset_ms: passed_offsets_ms[count - quorum_size],
+                present_offset_ms: own_ms.max(lower_ms).min(upper_offsets_ms[quorum_size - 1]),
+            }
         };
+        match self.used_since_us {
+            None if count >= half_count => {
+                self.gossip_majority = Some(compute_estimate(quorum_size.max(half_count)))
+            }
+            Some(since_us) if now_us >= since_us + FIRST_ROUND_DURATION_US => {
+                self.last_majority = self.last_majority.or(self.gossip_majority)
+            }
+            _ => {}
+        }
+        let mut estimate = compute_estimate(quorum_size);
         let awaits_readings = count < source_count
-            && lower_ms > upper_offsets_ms[count - quorum_size].saturating_add(TOLERANCE_MS)
+            && lower_offsets_ms[quorum_size - 1]
+                > upper_offsets_ms[count - quorum_size].saturating_add(TOLERANCE_MS)
             && self.used_since_us.is_some_and(|at_us| now_us < at_us + FIRST_ROUND_DURATION_US);
         if has_majority && !awaits_readings {
             self.last_majority = Some(estimate);
@@ -311,6 +367,9 @@ impl DeadlineClock {
         times_us.sort_unstable_by(|first, second| second.cmp(first));
         self.confirmed_since_us = times_us.get(quorum_size - 1).copied().unwrap_or(0);
         (self.estimate, self.is_decided) = (Some(estimate), self.last_majority.is_some());
+        if self.is_decided && estimate.is_agreed() {
+            self.first_passed_ms.get_or_insert(add_offset(now_us, estimate.passed_offset_ms));
+        }
         // With silent nodes, one slow clock can set the passed offset. That is no step of most clocks.
         if self.is_decided
             && (estimate.is_agreed()
@@ -334,16 +393,17 @@ impl DeadlineClock {
         if previous_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64 {
             return;
         }
-        let first_start_ms = add_offset(now_us, offset_ms).saturating_sub(STEP_DURATION_MS);
-        let starts_ms = std::mem::replace(&mut self.first_start_ms, first_start_ms)
-            ..=add_offset(now_us, previous_ms).saturating_add(STEP_DURATION_MS);
-        if offset_ms > previous_ms && self.earlier_times.len() < MAX_EARLIER_TIME_COUNT {
-            let settling_ms = self.sources.as_ref().map_or(0, |sources| sources.settling_ms);
-            let settled_at_us = now_us.saturating_add(settling_ms.saturating_mul(1000));
-            self.earlier_times.push_back(EarlierTime {
-                starts_ms,
+        let previous_start_ms = add_offset(now_us, previous_ms).saturating_add(STEP_DURATION_MS);
+        self.last_start_ms = self.last_start_ms.max(previous_start_ms);
+        if offset_ms > previous_ms
+            && let Some(sources) = &self.sources
+        {
+            // After a backward step, the starts of earlier durations can overlap those of the new ones.
+            let first_start_ms = add_offset(now_us, offset_ms).saturating_sub(STEP_DURATION_MS);
+            self.add_earlier_time(EarlierTime {
+                last_start_ms: self.last_start_ms.min(first_start_ms),
                 offset_ms: previous_ms,
-                settled_at_us,
+                settled_at_us: now_us.saturating_add(sources.settling_ms.saturating_mul(1000)),
             });
         }
     }
@@ -358,9 +418,43 @@ impl DeadlineClock {
         (round_trip_us.div_ceil(1000) as i64).min(MAX_ROUND_TRIP_MS) * 3 / 4 + 1
     }
 
-    /// Returns [`TimeBounds::latest_ms`] minus the monotonic time, by the best readings that the node has.
-    pub fn find_start_offset_ms(&self) -> Option<i64> {
-        Some(self.estimate?.present_offset_ms.saturating_add(self.get_transit_ms()))
+    /// Returns [`TimeBounds::latest_ms`]. While the clocks disagree, it follows the passed time, by which keys expire.
+    fn get_start_ms(&self, estimate: Estimate, now_us: u64) -> u64 {
+        let offset_ms = if estimate.is_agreed() {
+            estimate.present_offset_ms
+        } else {
+            estimate.passed_offset_ms
+        };
+        add_offset(now_us, offset_ms.saturating_add(self.get_transit_ms()))
+    }
+
+    /// Returns the time for replies and scripts, by the best readings that the node has.
+    pub fn find_deadline_time(&self, now_us: u64) -> Option<DeadlineTime> {
+        Some(DeadlineTime {
+            start_ms: self.get_start_ms(self.estimate?, now_us),
+            passed_ms: self.find_time_bounds(now_us).map(|bounds| bounds.earliest_ms),
+            steps: self.list_steps(),
+        })
+    }
+
+    /// Returns the forward steps that have neither settled nor been reverted.
+    pub fn list_steps(&self) -> Vec<ClockStep> {
+        let steps = self.earlier_times.iter().filter_map(|time| {
+            let length_ms = self.estimate?.passed_offset_ms.saturating_sub(time.offset_ms);
+            let step = ClockStep { last_start_ms: time.last_start_ms, length_ms: length_ms as u64 };
+            (length_ms > MAX_ROUND_TRIP_MS).then_some(step)
+        });
+        steps.collect()
+    }
+
+    /// Returns all unsettled steps as one, for a node that has started after them.
+    pub fn find_unsettled_step(&self, now_us: u64) -> Option<UnsettledStep> {
+        let time = self.earlier_times.iter().copied().reduce(EarlierTime::merge_with)?;
+        Some(UnsettledStep {
+            last_start_ms: time.last_start_ms,
+            earlier_ms: add_offset(now_us, time.offset_ms),
+            settling_ms: time.settled_at_us.saturating_sub(now_us) / 1000,
+        })
     }
 
     /// Returns the Unix time by the best readings that the node has.
@@ -373,7 +467,7 @@ impl DeadlineClock {
         let estimate = self.estimate.filter(|estimate| self.is_decided && estimate.is_agreed())?;
         self.is_confirmed_since(self.disturbed_at_us).then_some(TimeBounds {
             earliest_ms: add_offset(now_us, estimate.passed_offset_ms),
-            latest_ms: add_offset(now_us, self.find_start_offset_ms()?),
+            latest_ms: self.get_start_ms(estimate, now_us),
         })
     }
 
@@ -397,8 +491,7 @@ impl DeadlineClock {
 
     /// Like [`Self::find_passed_ms`], without a forward step since the start of `deadline` that has not settled.
     pub fn find_passed_ms_for(&self, deadline: Deadline, now_us: u64) -> Option<u64> {
-        let start_ms = deadline.unix_ms.saturating_sub(deadline.ttl_ms);
-        self.find_lowest_time_ms(|time| time.starts_ms.contains(&start_ms), now_us)
+        self.find_lowest_time_ms(|time| deadline.get_start_ms() <= time.last_start_ms, now_us)
     }
 
     /// Like [`Self::find_passed_ms`], without any forward step that has not settled.
@@ -414,5 +507,58 @@ impl DeadlineClock {
         let times = self.earlier_times.iter().filter(is_selected);
         let times_ms = times.map(|time| add_offset(now_us, time.offset_ms));
         Some(times_ms.fold(self.find_passed_ms(now_us)?, u64::min))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const UNIX_MS: u64 = 1_800_000_000_000;
+    const DEADLINE: Deadline = Deadline { unix_ms: UNIX_MS + 300_000, ttl_ms: 300_000 };
+
+    /// Runs a tick and a round of probes at `now_ms`. The errors are those of the own clock, and of the peers that answer.
+    fn read_clocks(clock: &mut DeadlineClock, now_ms: u64, errors_ms: &[u64]) -> DeadlineTime {
+        let now_us = now_ms * 1000;
+        let get_time =
+            |error_ms| Time { monotonic_us: now_us, wall_ms: UNIX_MS + now_ms + error_ms };
+        let sources = ClockSources {
+            nodes: vec![NodeId(1), NodeId(2)],
+            supports_probes: true,
+            min_quorum_size: 2,
+            round_trip_us: 0,
+            settling_ms: 600_000,
+        };
+        clock.record_own_time(get_time(errors_ms[0]));
+        clock.set_sources(sources, now_us);
+        clock.request_time(now_us);
+        for (node, &error_ms) in (1..).zip(&errors_ms[1..]) {
+            clock.record_answer((NodeId(node), BootId(1)), now_us, get_time(error_ms), now_us);
+        }
+        clock.find_deadline_time(now_us).unwrap()
+    }
+
+    #[test]
+    fn fast_clock_in_a_bare_majority_changes_no_remaining_time() {
+        for errors_ms in [[0, 600_000], [600_000, 0]] {
+            let mut clock = DeadlineClock::default();
+            read_clocks(&mut clock, 1_000, &[0, 0, 0]);
+            let time = read_clocks(&mut clock, 10_000, &errors_ms);
+            assert_eq!((time.get_remaining_ms(DEADLINE), time.passed_ms), (289_999, None));
+        }
+    }
+
+    #[test]
+    fn remaining_time_omits_a_step_until_it_has_settled() {
+        let mut clock = DeadlineClock::default();
+        read_clocks(&mut clock, 1_000, &[0; 3]);
+        read_clocks(&mut clock, 2_000, &[600_000; 3]);
+        let time = read_clocks(&mut clock, 3_000, &[600_000; 3]);
+        let later = Deadline { unix_ms: DEADLINE.unix_ms + 602_000, ..DEADLINE };
+        assert_eq!(
+            [DEADLINE, later].map(|deadline| time.get_remaining_ms(deadline)),
+            [296_999, 298_999]
+        );
+        assert_eq!(read_clocks(&mut clock, 603_000, &[600_000; 3]).steps, []);
     }
 }

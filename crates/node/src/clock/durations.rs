@@ -465,7 +465,9 @@ impl Durations {
 
 #[cfg(test)]
 mod tests {
-    use epochkv_kv::{BackupItem, Lifetime, ReadResult, RestoredRecord};
+    use epochkv_kv::{
+        BackupItem, Command, Lifetime, LifetimeOperation, ReadResult, RestoredRecord,
+    };
 
     use super::*;
 
@@ -523,6 +525,9 @@ mod tests {
             durations.find_remaining_ms(&KEY, None, deadline_ms, (start_ms, Some(start_ms))),
             Some(TTL_MS + 1)
         );
+        // The summaries need a Unix time, but the key's own measurement must not.
+        let measurement = &durations.measurements[&MeasurementId::new(KEY, None, deadline_ms)];
+        assert_eq!(measurement.find_remaining_ms(start_ms, None), Some(TTL_MS + 1));
         assert_eq!(durations.measurements.len(), max_count);
 
         let end_ms = now_ms + TTL_MS + 1;
@@ -592,6 +597,25 @@ mod tests {
         let deadline_ms = append_write(&mut durations, &KEY, 100_000, 8_000);
         assert_eq!(get_end_ms(&durations, deadline_ms), 100_001 + TTL_MS);
         assert_eq!(get_end_ms(&durations, deadline_ms + 3_000), 0);
+    }
+
+    #[test]
+    fn measurement_outlasts_a_correction_that_is_still_early() {
+        let mut durations = Durations::default();
+        let early_ms = append_write(&mut durations, &KEY, 100_000, 8_000);
+        let corrected_ms = early_ms + 3_000;
+        let operation = LifetimeOperation::CorrectDeadline { early_ms, corrected_ms }.into();
+        let command = Command { key: KEY, request_id: "correction".into(), operation };
+        let time = StartTime { monotonic_ms: 103_000, unix_ms: 103_000, is_agreed: true };
+        let mut payload = Vec::new();
+        epochkv_kv::encode_command(&command, &mut payload);
+        epochkv_kv::visit_encoded_durations(&payload, |duration| {
+            durations.start_measurement(&KEY, duration, time);
+        });
+        let find_remaining_ms =
+            |deadline_ms| durations.find_remaining_ms(&KEY, None, deadline_ms, (100_000, None));
+        assert_eq!(find_remaining_ms(corrected_ms), Some(TTL_MS + 1));
+        assert_eq!(find_remaining_ms(early_ms - 1), Some(0));
     }
 
     #[test]

@@ -88,7 +88,7 @@ pub(super) fn find_current_state(
     (state.lifetime.find_deadline()?.unix_ms == entry.deadline_ms).then_some(state)
 }
 
-/// Returns for how long this node's measurement of a key with the `state` of `entry` still runs.
+/// Returns for how long the duration of a key with the `state` of `entry` still runs on this node.
 fn find_remaining_ms(
     entry: &ExpiringKey,
     state: &ReadResult,
@@ -97,7 +97,14 @@ fn find_remaining_ms(
     let hold = Hold::from_state(state);
     let hold_id = hold.as_ref().map(|(hold, _)| &hold.hold_id[..]);
     let times_ms = (context.get_time_us() / 1000, find_passed_ms(state, context));
-    context.durations.find_remaining_ms(&entry.key, hold_id, entry.deadline_ms, times_ms)
+    let measured_ms =
+        context.durations.find_remaining_ms(&entry.key, hold_id, entry.deadline_ms, times_ms)?;
+    // The asking node may have started after a step of the clocks, and lack the earlier time.
+    let deadline = state.lifetime.find_deadline()?;
+    if deadline.apply_steps(&context.deadline_clock.list_steps()) == deadline {
+        return Some(measured_ms);
+    }
+    Some(measured_ms.max(deadline.unix_ms.saturating_sub(times_ms.1?)))
 }
 
 /// Returns the time that has passed for the deadline of `state`.

@@ -81,19 +81,25 @@ fn find_time_dependence(request: &mut Request, context: &NodeContext) -> Option<
     }
 }
 
-/// Completes each deadline in `request`. That is refused while the node does not know the time.
+/// Completes each deadline in `request`. That is refused while the node does not know the time. Below cluster
+/// version 6, so is the comparison of a duration with a deadline while a step of the clocks has not settled.
 #[inline]
 pub(crate) fn assign_deadlines(
     request: &mut Request,
     context: &NodeContext,
 ) -> Result<(), Refusal> {
-    let mut result = Ok(());
+    let (mut result, mut is_supported) = (Ok(()), true);
     visit_operations(request, |operation| {
         if let Some(expiry) = operation.find_timed_expiry_mut() {
             result = get_time_bounds(context).map(|bounds| expiry.assign_time(bounds));
+            if operation.apply_clock_steps(&context.deadline_clock.list_steps())
+                && context.get_cluster_version() < ClusterVersion::V6
+            {
+                is_supported = false;
+            }
         }
     });
-    result
+    if is_supported { result } else { Err(Refusal::Unavailable) }
 }
 
 fn get_time_bounds(context: &NodeContext) -> Result<TimeBounds, Refusal> {

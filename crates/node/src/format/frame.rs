@@ -114,7 +114,19 @@ pub(crate) enum FrameKind {
         boot: BootId,
         monotonic_us: u64,
         wall_ms: u64,
+        step: Option<UnsettledStep>,
     },
+}
+
+/// A forward step of most clocks, which the sender has seen.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct UnsettledStep {
+    /// See [`epochkv_kv::ClockStep::last_start_ms`].
+    pub last_start_ms: u64,
+    /// The present Unix time without the step.
+    pub earlier_ms: u64,
+    /// The time until the step has settled.
+    pub settling_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

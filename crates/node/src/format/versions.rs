@@ -372,6 +372,7 @@ impl VersionedContent for LifetimeOperation {
             | Self::CorrectDeadline { .. } => ClusterVersion::V5,
             Self::ValidateRead { .. }
             | Self::OnCoveredHold { .. }
+            | Self::AfterClockSteps { .. }
             | Self::ReturnUnits { .. }
             | Self::GetMarkedLifetime => ClusterVersion::V6,
         }

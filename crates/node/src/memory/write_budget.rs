@@ -44,7 +44,8 @@ fn hash_key(key: &[u8]) -> u32 {
 /// A put that applies replaces a large value, so only one record keeps it. Puts whose condition fails each keep it, and it
 /// may come from another node's write that this replica has not seen yet.
 fn is_conditional_swap(operation: &Operation) -> bool {
-    match (operation, operation.find_lifetime_operation()) {
+    match (operation, operation.find_lifetime_operation().map(LifetimeOperation::get_unrestricted))
+    {
         (Operation::Put { condition, returns_previous: true, .. }, _)
         | (_, Some(LifetimeOperation::Put { condition, returns_previous: true, .. })) => {
             *condition != Condition::Always

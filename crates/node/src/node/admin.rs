@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{BootId, DiskTrust, Epoch, EpochLog, NodeId, RangeId};
 use epochkv_control::{ClusterVersion, ConfigState, Directory, Genesis};
-use epochkv_kv::Store;
+use epochkv_kv::{DeadlineTime, Store};
 
 use crate::OutgoingFrame;
 use crate::durability::TrustAssessor;
@@ -278,9 +278,17 @@ impl Node {
         Some((self.get_request_id_time_ms()? as i64).wrapping_sub(now_ms as i64))
     }
 
-    /// Returns the Unix time at which a new duration starts, minus the monotonic time.
-    pub fn get_deadline_offset_ms(&self) -> Option<i64> {
-        self.context.deadline_clock.find_start_offset_ms()
+    /// Returns the time of deadlines, and the monotonic time at which it holds.
+    pub fn find_deadline_time(&self) -> Option<(DeadlineTime, u64)> {
+        let now_us = self.context.get_time_us();
+        Some((self.context.deadline_clock.find_deadline_time(now_us)?, now_us))
+    }
+
+    /// Makes the node read the clocks that [`DeadlineTime::passed_ms`] needs.
+    pub fn request_deadline_time(&mut self) {
+        let now_us = self.context.get_time_us();
+        self.context.deadline_clock.request_time(now_us);
+        self.context.deadline_clock.request_readings();
     }
 
     /// Returns this node's copy of the node list and the routes. It may be stale.

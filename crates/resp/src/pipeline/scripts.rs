@@ -76,7 +76,7 @@ impl Pipeline {
         // A job can have both read-only and writing calls, whose errors differ.
         let repeat_response = |response: Response| {
             let tasks = job.calls.iter().cloned().map(Task::Script);
-            tasks.map(|task| task.format_reply(response.clone(), 0)).collect()
+            tasks.map(|task| task.format_reply(response.clone(), None)).collect()
         };
         let mut cause = cause.to_owned();
         let replies: Vec<Reply> = match (outcome, job.withdraw()) {

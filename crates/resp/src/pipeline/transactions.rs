@@ -201,7 +201,7 @@ impl Pipeline {
             let keys = task.get_keys().to_vec();
             let reply = task.format_reply(
                 responses.pop().expect("each member has a response"),
-                self.commands.unix_ms,
+                self.commands.time.as_ref(),
             );
             has_failure |= self.commands.set_reply(sequence, reply, max_size);
             for key in keys {

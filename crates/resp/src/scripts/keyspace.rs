@@ -1,12 +1,14 @@
 //! The copy of a script's keys, on which `redis.call` executes.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochkv_kv::{
-    Condition, Expiry, LifetimeOperation, MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES,
+    Condition, DeadlineTime, Expiry, LifetimeOperation, MAX_REQUEST_ID_SIZE, MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_KEY_BYTES, MAX_TRANSACTION_RESULT_BYTES, MAX_VALUE_SIZE, Operation,
-    OperationResult, ReadResult, TimeBounds, TransactionOperation, WriteResult, WriteStatus,
+    OperationResult, ReadResult, TransactionOperation, WriteResult, WriteStatus,
 };
 
 use super::command::Access;
@@ -38,9 +40,9 @@ pub struct Keyspace {
     /// Ascending by key.
     entries: Vec<Entry>,
     /// The time of all commands, so that no key expires during a script.
-    pub unix_ms: u64,
-    /// An absolute deadline up to this time deletes its key. `unix_ms` is ahead of it by the transit of a write.
-    pub passed_ms: u64,
+    time: DeadlineTime,
+    /// Set by a command that needs the bounds of `time`, if it has none. The copies for a rollback share it.
+    lacks_time: Arc<AtomicBool>,
 }
 
 impl Entry {
@@ -53,11 +55,12 @@ impl Entry {
         self.state.version != self.read_version && (self.was_present || self.state.value.is_some())
     }
 
-    fn apply_operation(&mut self, mut operation: Operation, now: TimeBounds) -> WriteResult {
+    fn apply_operation(&mut self, mut operation: Operation, time: &DeadlineTime) -> WriteResult {
         let new_expiry = operation.find_timed_expiry_mut().map(|expiry| {
-            expiry.assign_time(now);
+            time.find_bounds().into_iter().for_each(|now| expiry.assign_time(now));
             *expiry
         });
+        operation.apply_clock_steps(&time.steps);
         let result = operation.apply_to_state(&mut self.state);
         self.expiry = match (self.state.lifetime.find_deadline(), new_expiry) {
             (None, _) => Expiry::Never,
@@ -84,7 +87,24 @@ impl Keyspace {
     /// Returns the copy of the ascending `keys`, which have `states`.
     pub fn new(keys: &[Bytes], states: impl IntoIterator<Item = ReadResult>) -> Self {
         let entries = keys.iter().zip(states).map(|(key, state)| Entry::new(key.clone(), state));
-        Self { entries: entries.collect(), unix_ms: 0, passed_ms: 0 }
+        Self { entries: entries.collect(), ..Self::default() }
+    }
+
+    /// Sets the time of the next run.
+    pub fn set_time(&mut self, time: Option<DeadlineTime>) {
+        (self.time, self.lacks_time) = (time.unwrap_or_default(), Arc::default());
+    }
+
+    /// Returns whether the run has needed a time that the node lacked. Its results are then invalid.
+    pub fn lacks_time(&self) -> bool {
+        self.lacks_time.load(Ordering::Relaxed)
+    }
+
+    fn require_time(&self) -> Result<(), CommandError> {
+        self.time.find_bounds().map(drop).ok_or_else(|| {
+            self.lacks_time.store(true, Ordering::Relaxed);
+            CommandError::Invalid("the node lacks the time of a majority of the clocks".into())
+        })
     }
 
     /// Takes a later read of the key at `index`, which has found `state`.
@@ -106,8 +126,9 @@ impl Keyspace {
     pub fn has_overdue_key(&self, max_delay: Duration) -> bool {
         let deadlines =
             self.entries.iter().filter_map(|entry| entry.state.lifetime.find_deadline());
-        let mut delays_ms =
-            deadlines.filter_map(|deadline| self.unix_ms.checked_sub(deadline.unix_ms));
+        let mut delays_ms = deadlines.filter_map(|deadline| {
+            self.time.start_ms.checked_sub(deadline.apply_steps(&self.time.steps).unix_ms)
+        });
         delays_ms.any(|delay_ms| Duration::from_millis(delay_ms) < max_delay)
     }
 
@@ -160,7 +181,9 @@ impl Keyspace {
             (Some(Ok(command)), ..) => self.apply_command(command, access),
             (Some(Err(error)), ..) if error.is_incompatibility() => Err(error),
             (Some(Err(error)), ..) => Ok(Reply::from_error(error)),
-            (_, Handler::Session(SessionCommand::Time), _) => Ok(Reply::from_time(self.unix_ms)),
+            (_, Handler::Session(SessionCommand::Time), _) => {
+                self.require_time().map(|()| Reply::from_time(self.time.start_ms))
+            }
             (_, Handler::Session(SessionCommand::Ping), []) => Ok(Reply::Status("PONG")),
             (_, Handler::Session(SessionCommand::Ping | SessionCommand::Echo), [text]) => {
                 Ok(Reply::Bulk(text.clone()))
@@ -182,9 +205,15 @@ impl Keyspace {
             .collect::<Result<Vec<_>, _>>()?;
         let earlier_entries = operations[0].is_required.then(|| self.entries.clone());
         let (mut results, mut result_size) = (Vec::new(), 0);
-        for (item, index) in operations.into_iter().zip(indexes) {
-            let now = TimeBounds { earliest_ms: self.passed_ms, latest_ms: self.unix_ms };
-            let result = self.entries[index].apply_operation(item.operation, now);
+        for (mut item, index) in operations.into_iter().zip(indexes) {
+            let reads_deadline = self.entries[index].state.lifetime.find_deadline().is_some()
+                && item.operation.find_lifetime_operation().is_some_and(LifetimeOperation::is_read);
+            // `GETDEL` sets the Unix time 0, which has passed on every clock.
+            let expiry = item.operation.find_timed_expiry_mut();
+            if reads_deadline || expiry.is_some_and(|expiry| *expiry != Expiry::from_unix_ms(0)) {
+                self.require_time()?;
+            }
+            let result = self.entries[index].apply_operation(item.operation, &self.time);
             if item.is_required && result.status != WriteStatus::Applied {
                 self.entries = earlier_entries.expect("a command requires all operations or none");
                 return Ok(find_status_error(result.status).unwrap_or(Reply::Integer(0)));
@@ -193,7 +222,7 @@ impl Keyspace {
             require_size("result_size", result_size, MAX_TRANSACTION_RESULT_BYTES)?;
             results.push(OperationResult::Exact(result));
         }
-        Ok(format.format_reply(&results, self.unix_ms))
+        Ok(format.format_reply(&results, Some(&self.time)))
     }
 
     /// Returns the index of the entry on which `item` operates, if a script with `access` may execute it.
@@ -219,5 +248,56 @@ pub fn require_size(name: &str, size: usize, max_size: usize) -> Result<(), Comm
     match size <= max_size {
         true => Ok(()),
         false => Err(CommandError::Invalid(format!("{name} {size} exceeds max_{name} {max_size}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_kv::{ClockStep, Deadline, Lifetime};
+
+    use super::*;
+
+    /// Executes `command` on the key `lock`, whose duration lasts from 1,000 s to 1,300 s.
+    fn execute_at(time: Option<DeadlineTime>, command: &'static str) -> (Keyspace, Option<Reply>) {
+        let lifetime = Lifetime::Expiring(Deadline { unix_ms: 1_300_000, ttl_ms: 300_000 });
+        let state = ReadResult { value: Some("owner".into()), version: 1, lifetime };
+        let mut keyspace = Keyspace::new(&["lock".into()], [state]);
+        keyspace.set_time(time);
+        let command = Vec::from_iter(command.split(' ').map(Bytes::from));
+        let reply = keyspace.execute_command(&command, Access::Write).ok();
+        (keyspace, reply)
+    }
+
+    #[test]
+    fn only_commands_that_use_the_time_need_that_of_a_majority() {
+        let unconfirmed = DeadlineTime { start_ms: 1_600_000, passed_ms: None, steps: Vec::new() };
+        for time in [None, Some(unconfirmed)] {
+            for command in ["EXPIREAT lock 1400", "SET lock 1 PX 5", "PTTL lock", "TIME"] {
+                let (keyspace, reply) = execute_at(time.clone(), command);
+                assert!(
+                    keyspace.lacks_time() && !keyspace.has_writes() && reply.is_none(),
+                    "{command}"
+                );
+            }
+            for command in ["GET lock", "SET lock 1 KEEPTTL", "DEL lock", "GETDEL lock"] {
+                let (keyspace, reply) = execute_at(time.clone(), command);
+                assert!(!keyspace.lacks_time() && reply.is_some(), "{command}");
+            }
+        }
+    }
+
+    #[test]
+    fn commands_compare_a_deadline_without_an_unsettled_step() {
+        let steps = vec![ClockStep { last_start_ms: 1_005_000, length_ms: 600_000 }];
+        let time = DeadlineTime { start_ms: 1_610_000, passed_ms: Some(1_610_000), steps };
+        for (command, expected) in
+            [("TTL lock", 290), ("EXPIRE lock 2 GT", 0), ("EXPIRE lock 2 LT", 1)]
+        {
+            let (_, reply) = execute_at(Some(time.clone()), command);
+            assert!(
+                matches!(reply, Some(Reply::Integer(actual)) if actual == expected),
+                "{command}"
+            );
+        }
     }
 }

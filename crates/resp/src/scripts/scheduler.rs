@@ -18,12 +18,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochkv_kv::{ReceiptKind, TransactionResult, TransactionStatus, WriteStatus};
-use epochkv_node::{ClusterVersion, Refusal, Request, Response};
+use epochkv_node::{ClusterVersion, Node, Refusal, Request, Response};
 use epochkv_runtime::{Awaited, ClientMemory, NodeHandle};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::chain::skip_conflicts;
 use super::command::ScriptCall;
@@ -53,6 +53,9 @@ const MAX_YIELD_TIME: Duration = Duration::from_secs(1);
 /// again would cancel its expiry.
 const MAX_EXPIRY_WAIT: Duration = Duration::from_millis(1500);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long a round that needs the time of deadlines waits for it. A write with a deadline has the same timeout.
+const TIME_TIMEOUT: Duration = Duration::from_millis(1500);
+const TIME_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A job that has no outcome yet. Dropping it gives [`Outcome::Unfinished`].
 struct Member {
@@ -154,8 +157,7 @@ impl Runner {
                 self.read_keys().await;
                 continue;
             };
-            keyspace.unix_ms = self.scheduler.node.get_deadline_time_ms();
-            keyspace.passed_ms = keyspace.unix_ms.min(self.scheduler.node.get_request_id_time_ms());
+            keyspace.set_time(self.scheduler.node.find_deadline_time());
             if keyspace.has_overdue_key(MAX_EXPIRY_WAIT)
                 && wait_start.get_or_insert_with(Instant::now).elapsed() < MAX_EXPIRY_WAIT
             {
@@ -242,6 +244,10 @@ impl Runner {
         else {
             return;
         };
+        if keyspace.lacks_time() {
+            drop((changed_keyspace, replies));
+            return self.wait_for_time(members, keyspace).await;
+        }
         charge.increase_within_budget(reply_size);
         let needs_commit = is_under_once || changed_keyspace.has_writes();
         let (mut participants, mut late_members) = (Vec::new(), Vec::new());
@@ -261,6 +267,25 @@ impl Runner {
             self.commit_once(member, &replies[0], Some((keyspace, &changed_keyspace))).await;
         } else if !participants.is_empty() {
             self.commit_shared(participants, keyspace, &changed_keyspace).await;
+        }
+    }
+
+    /// Lets `members` run again on `keyspace` once the node has the time of deadlines, or refuses them.
+    async fn wait_for_time(&mut self, mut members: VecDeque<Member>, keyspace: Keyspace) {
+        let node = &self.scheduler.node;
+        let arrival = async {
+            node.call(Node::request_deadline_time).await;
+            while node.find_deadline_time().is_none_or(|time| time.passed_ms.is_none()) {
+                sleep(TIME_POLL_INTERVAL).await;
+            }
+        };
+        if timeout(TIME_TIMEOUT, arrival).await.is_ok() {
+            members.append(&mut self.members);
+            (self.members, self.keyspace) = (members, Some(keyspace));
+        } else {
+            for member in members {
+                member.send_outcome(Outcome::Refused(Refusal::Unavailable));
+            }
         }
     }
 

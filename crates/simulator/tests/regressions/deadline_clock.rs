@@ -1,7 +1,9 @@
 //! The time of deadlines under pauses, suspensions and wrong clocks.
 
+use std::ops::RangeInclusive;
+
 use epochkv_consensus::{NodeId, PinnedProtocol, RangeId};
-use epochkv_kv::{Expiry, ExpiryCondition, Lifetime, LifetimeOperation, WriteStatus};
+use epochkv_kv::{Expiry, ExpiryCondition, HoldAction, Lifetime, LifetimeOperation, WriteStatus};
 use epochkv_node::{CopyRequest, Request, Response};
 use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, TransactionKind};
 
@@ -72,6 +74,37 @@ fn restarted_node_sets_deadlines_without_the_configuration_log() {
     assert_change_time(&run_passing_scenario(scenario), None, 13_000..14_500);
 }
 
+/// Kills all nodes except four members of the key's range, `running_nodes`, before the cluster's first deadline.
+fn assert_first_expiry_without_most_nodes(node_count: u32, running_nodes: RangeInclusive<u32>) {
+    let stopped_nodes =
+        Vec::from_iter((1..=node_count).filter(|node| !running_nodes.contains(node)));
+    let mut requests =
+        [send_expiring_put(13_000, Expiry::from_ttl_ms(3_000)), poll_key("lock", 15_000..19_000)]
+            .concat();
+    for (_, action) in &mut requests {
+        if let Action::Send(node, _) = action {
+            *node = NodeId(*running_nodes.end());
+        }
+    }
+    let script = [inject_fault(CREATION_MS, &stopped_nodes, NodeFault::Kill, 25_000), requests];
+    let scenario =
+        create_idle_scenario(LEADER, &script).with_delmora_regions(node_count as usize / 5);
+    let scenario = Scenario { transactions: vec![TransactionKind::Hold], ..scenario };
+    assert_change_time(&run_passing_scenario(scenario), None, 16_000..17_900);
+}
+
+#[test]
+fn first_deadline_needs_only_the_earlier_gossip_of_half_of_the_nodes() {
+    assert_first_expiry_without_most_nodes(10, 7..=10);
+}
+
+/// A known issue: node 10 has never read half of the clocks, so it refuses the write, and the first read finds no key.
+#[test]
+#[should_panic(expected = "the change is outside")]
+fn first_deadline_needs_only_a_majority_of_its_range() {
+    assert_first_expiry_without_most_nodes(25, 7..=10);
+}
+
 #[test]
 fn duration_after_a_step_of_all_clocks_ends_on_time() {
     for offset_ms in [-300_000, 300_000] {
@@ -94,6 +127,83 @@ fn duration_keeps_its_time_through_a_forward_step_of_all_clocks() {
         ];
         assert_change_time(&run_script(LEADER, &script), None, 20_000..20_600);
     }
+}
+
+/// The second step is wrong, and the clocks return before the deadline.
+#[test]
+fn duration_keeps_its_time_through_a_forward_step_after_earlier_steps() {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(60_000)),
+        set_wall_offsets(13_000, 1..=5, -20_000),
+        set_wall_offsets(17_000, 1..=5, 0),
+        set_wall_offsets(25_000, 1..=5, 3_600_000),
+        poll_key("lock", 40_000..41_000),
+        poll_key("lock", 64_000..87_000),
+    ];
+    // The key may keep the time of the slow clocks, because their correction has not settled either.
+    assert_change_time(&run_script(LEADER, &script), None, 65_000..85_600);
+}
+
+#[test]
+fn duration_keeps_its_time_through_a_forward_step_and_a_rolling_restart() {
+    let restarts = (1..=5).flat_map(|node| {
+        inject_fault(11_000 + 3_000 * u64::from(node), &[node], NodeFault::Kill, 300)
+    });
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(35_000)),
+        set_wall_offsets(10_000, 1..=5, 3_600_000),
+        restarts.collect(),
+        poll_key("lock", 30_000..42_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, 40_000..40_900);
+}
+
+#[test]
+fn extension_after_a_forward_step_compares_the_remaining_times() {
+    for (ttl_ms, end_ms) in [(2_000, 25_000), (15_000, 29_000)] {
+        let extension = HoldAction::Extend { hold_id: "create-0".into(), ttl_ms };
+        let script = [
+            create_hold(CREATION_MS, 0, 20_000),
+            set_wall_offsets(10_000, 1..=5, 600_000),
+            send_hold_request(14_000, 0, "extend", extension),
+            poll_key("leg/1", 15_000..31_000),
+        ];
+        assert_change_time(&run_script(LEADER, &script), Some(CAPACITY), end_ms..end_ms + 900);
+    }
+}
+
+#[test]
+fn conditions_after_a_forward_step_compare_the_remaining_times() {
+    use ExpiryCondition::{Earlier, Later};
+    for (condition, ttl_ms, end_ms) in [
+        (Later, 2_000, 25_000),
+        (Later, 15_000, 29_000),
+        (Earlier, 2_000, 16_000),
+        (Earlier, 15_000, 25_000),
+    ] {
+        let expiry = Expiry::from_ttl_ms(ttl_ms);
+        let change = LifetimeOperation::SetExpiry { expiry, condition, returns_previous: false };
+        let script = [
+            send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(20_000)),
+            set_wall_offsets(10_000, 1..=5, 600_000),
+            send_write(14_000, "lock", change),
+            poll_key("lock", 15_000..31_000),
+        ];
+        assert_change_time(&run_script(LEADER, &script), None, end_ms..end_ms + 900);
+    }
+}
+
+/// A known issue: the key keeps the deadline of the fast clocks.
+#[test]
+#[should_panic(expected = "Liveness at the end: the last read is")]
+fn duration_from_before_a_backward_step_ends_on_time() {
+    let script = [
+        set_wall_offsets(START_MS, 1..=5, 300_000),
+        send_expiring_put(CREATION_MS + 5_000, Expiry::from_ttl_ms(8_000)),
+        set_wall_offsets(CREATION_MS + 9_000, 1..=5, 0),
+        poll_key("lock", 17_000..25_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, 18_000..19_000);
 }
 
 #[test]

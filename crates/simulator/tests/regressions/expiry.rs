@@ -47,7 +47,12 @@ pub(super) fn send_expiring_put(time_ms: u64, expiry: Expiry) -> Script {
     )
 }
 
-fn send_hold_request(time_ms: u64, index: u64, request_id: &str, action: HoldAction) -> Script {
+pub(super) fn send_hold_request(
+    time_ms: u64,
+    index: u64,
+    request_id: &str,
+    action: HoldAction,
+) -> Script {
     let (key, request_id) =
         (format!("hold/{index}").into(), format!("{request_id}-{index}").into());
     send_request(time_ms, 5, Request::Hold(HoldRequest { key, request_id, action }.into(), None))
@@ -450,47 +455,55 @@ fn origin_with_one_wrong_clock_sets_a_deadline_that_needs_no_correction() {
 /// The end of the pause in [`pause_machine`].
 pub(super) const RESUME_MS: u64 = 30_000;
 
-/// Stops both clocks of node 5. Frames reach it only 10 ms after that, and until then it computes deadlines from its old time.
-pub(super) fn pause_machine(stop_ms: u64) -> Script {
+/// With the first, the queued frames show the pause before any request arrives.
+const PAUSE_VARIANTS: [fn(u64) -> Script; 2] = [stop_both_clocks, pause_machine];
+
+/// Stops both clocks of node 5.
+fn stop_both_clocks(stop_ms: u64) -> Script {
     let start_ms = RESUME_MS - stop_ms;
     let offset = Action::SetWallOffset(NodeId(5), -(stop_ms as i64));
-    let lost_frames = cut_links(start_ms, &[1, 2, 3, 4], &[5], stop_ms + 10);
-    [
-        inject_fault(start_ms, &[5], NodeFault::Freeze, stop_ms),
-        create_script(start_ms + 1, offset),
-        lost_frames,
-    ]
-    .concat()
+    [inject_fault(start_ms, &[5], NodeFault::Freeze, stop_ms), create_script(start_ms + 1, offset)]
+        .concat()
+}
+
+/// Like [`stop_both_clocks`]. Frames reach node 5 only 10 ms after that, and until then it computes deadlines from its old time.
+pub(super) fn pause_machine(stop_ms: u64) -> Script {
+    let lost_frames = cut_links(RESUME_MS - stop_ms, &[1, 2, 3, 4], &[5], stop_ms + 10);
+    [stop_both_clocks(stop_ms), lost_frames].concat()
 }
 
 #[test]
 fn stop_of_both_clocks_shortens_no_deadline() {
-    for protocol in PROTOCOLS {
-        for (stop_ms, delay_ms) in [(2_500, 1), (8_000, 200), (20_000, 1), (20_000, 200)] {
-            let put_ms = RESUME_MS + delay_ms;
-            let script = [
-                pause_machine(stop_ms),
-                send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
-                poll_key("lock", put_ms + 3_000..put_ms + 18_000),
-            ];
-            let report = run_script(protocol.clone(), &script);
-            assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+    for create_pause in PAUSE_VARIANTS {
+        for protocol in PROTOCOLS {
+            for (stop_ms, delay_ms) in [(2_500, 1), (8_000, 200), (20_000, 1), (20_000, 200)] {
+                let put_ms = RESUME_MS + delay_ms;
+                let script = [
+                    create_pause(stop_ms),
+                    send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
+                    poll_key("lock", put_ms + 3_000..put_ms + 18_000),
+                ];
+                let report = run_script(protocol.clone(), &script);
+                assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+            }
         }
     }
 }
 
 #[test]
 fn short_stop_of_both_clocks_shortens_no_deadline() {
-    for protocol in PROTOCOLS {
-        for stop_ms in [300, 450, 600, 800] {
-            let put_ms = RESUME_MS + 1;
-            let script = [
-                pause_machine(stop_ms),
-                send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
-                poll_key("lock", put_ms + 8_000..put_ms + 13_000),
-            ];
-            let report = run_script(protocol.clone(), &script);
-            assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+    for create_pause in PAUSE_VARIANTS {
+        for protocol in PROTOCOLS {
+            for stop_ms in [300, 450, 600, 800] {
+                let put_ms = RESUME_MS + 1;
+                let script = [
+                    create_pause(stop_ms),
+                    send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
+                    poll_key("lock", put_ms + 8_000..put_ms + 13_000),
+                ];
+                let report = run_script(protocol.clone(), &script);
+                assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+            }
         }
     }
 }
@@ -498,20 +511,22 @@ fn short_stop_of_both_clocks_shortens_no_deadline() {
 /// The paused node and node 2 have no measurements, and each is responsible for the expiry of some holds.
 #[test]
 fn stop_of_both_clocks_shortens_no_hold_although_a_minority_restarts() {
-    for protocol in PROTOCOLS {
-        let holds = (0..16).flat_map(|index| create_hold(RESUME_MS + 1, index, 10_000));
-        let script = [
-            pause_machine(8_000),
-            holds.collect(),
-            inject_fault(RESUME_MS + 1_500, &[2], NodeFault::PowerLoss, 300),
-            poll_key("leg/1", RESUME_MS + 4_000..RESUME_MS + 9_700),
-        ];
-        let report = run_script(protocol, &script);
-        let reads = list_reads(&report);
-        assert!(reads.len() > 40, "only {} reads were answered", reads.len());
-        for (time_ms, state) in reads {
-            let counter = state.value.as_deref().and_then(parse_counter);
-            assert_eq!(counter, Some(CAPACITY - 32), "Response at {time_ms} ms");
+    for create_pause in PAUSE_VARIANTS {
+        for protocol in PROTOCOLS {
+            let holds = (0..16).flat_map(|index| create_hold(RESUME_MS + 1, index, 10_000));
+            let script = [
+                create_pause(8_000),
+                holds.collect(),
+                inject_fault(RESUME_MS + 1_500, &[2], NodeFault::PowerLoss, 300),
+                poll_key("leg/1", RESUME_MS + 4_000..RESUME_MS + 9_700),
+            ];
+            let report = run_script(protocol, &script);
+            let reads = list_reads(&report);
+            assert!(reads.len() > 40, "only {} reads were answered", reads.len());
+            for (time_ms, state) in reads {
+                let counter = state.value.as_deref().and_then(parse_counter);
+                assert_eq!(counter, Some(CAPACITY - 32), "Response at {time_ms} ms");
+            }
         }
     }
 }
@@ -531,20 +546,26 @@ fn list_restarts() -> [Script; 2] {
 
 #[test]
 fn stop_of_both_clocks_shortens_no_hold_through_restarts() {
-    let extension = HoldAction::Extend { hold_id: get_first_hold_id(), ttl_ms: 30_000 };
-    let extended_hold = [
-        create_hold(CREATION_MS, 0, RESUME_MS - CREATION_MS + 24_000),
-        send_hold_request(RESUME_MS + 1, 0, "extend", extension),
-    ];
-    for requests in [create_hold(RESUME_MS + 1, 0, 30_000), extended_hold.concat()] {
-        for protocol in PROTOCOLS {
-            for restarts in list_restarts() {
-                let reads = poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000);
-                let report = run_script(
-                    protocol.clone(),
-                    &[pause_machine(8_000), requests.clone(), restarts, reads],
-                );
-                assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
+    for create_pause in PAUSE_VARIANTS {
+        let extension = HoldAction::Extend { hold_id: get_first_hold_id(), ttl_ms: 30_000 };
+        let extended_hold = [
+            create_hold(CREATION_MS, 0, RESUME_MS - CREATION_MS + 24_000),
+            send_hold_request(RESUME_MS + 1, 0, "extend", extension),
+        ];
+        for requests in [create_hold(RESUME_MS + 1, 0, 30_000), extended_hold.concat()] {
+            for protocol in PROTOCOLS {
+                for restarts in list_restarts() {
+                    let reads = poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000);
+                    let report = run_script(
+                        protocol.clone(),
+                        &[create_pause(8_000), requests.clone(), restarts, reads],
+                    );
+                    assert_change_time(
+                        &report,
+                        Some(CAPACITY),
+                        RESUME_MS + 30_000..RESUME_MS + 32_000,
+                    );
+                }
             }
         }
     }
@@ -552,17 +573,19 @@ fn stop_of_both_clocks_shortens_no_hold_through_restarts() {
 
 #[test]
 fn corrected_deadline_keeps_the_version_and_outlasts_restarts() {
-    for protocol in PROTOCOLS {
-        for restarts in list_restarts() {
-            let script = [
-                pause_machine(8_000),
-                send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(30_000)),
-                restarts,
-                poll_key("lock", RESUME_MS + 20_000..RESUME_MS + 34_000),
-            ];
-            let report = run_script(protocol.clone(), &script);
-            assert_change_time(&report, None, RESUME_MS + 30_000..RESUME_MS + 32_000);
-            assert_eq!(list_reads(&report)[0].1.version, 1);
+    for create_pause in PAUSE_VARIANTS {
+        for protocol in PROTOCOLS {
+            for restarts in list_restarts() {
+                let script = [
+                    create_pause(8_000),
+                    send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(30_000)),
+                    restarts,
+                    poll_key("lock", RESUME_MS + 20_000..RESUME_MS + 34_000),
+                ];
+                let report = run_script(protocol.clone(), &script);
+                assert_change_time(&report, None, RESUME_MS + 30_000..RESUME_MS + 32_000);
+                assert_eq!(list_reads(&report)[0].1.version, 1);
+            }
         }
     }
 }
@@ -570,87 +593,97 @@ fn corrected_deadline_keeps_the_version_and_outlasts_restarts() {
 /// A majority restarts before it has compared its measurements.
 #[test]
 fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_at_once() {
-    let script = [
-        pause_machine(8_000),
-        create_hold(RESUME_MS + 1, 0, 30_000),
-        inject_fault(RESUME_MS + 1_500, &[1, 2, 3], NodeFault::Kill, 300),
-        poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000),
-    ];
-    assert_change_time(
-        &run_script(LEADER, &script),
-        Some(CAPACITY),
-        RESUME_MS + 30_000..RESUME_MS + 32_000,
-    );
+    for create_pause in PAUSE_VARIANTS {
+        let script = [
+            create_pause(8_000),
+            create_hold(RESUME_MS + 1, 0, 30_000),
+            inject_fault(RESUME_MS + 1_500, &[1, 2, 3], NodeFault::Kill, 300),
+            poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000),
+        ];
+        assert_change_time(
+            &run_script(LEADER, &script),
+            Some(CAPACITY),
+            RESUME_MS + 30_000..RESUME_MS + 32_000,
+        );
+    }
 }
 
 /// No correction follows these stops, so only the log has the measurements, and further writes truncate it.
 #[test]
 fn short_stop_of_both_clocks_shortens_no_deadline_through_a_checkpoint_and_a_restart() {
-    for stop_ms in [400, 450] {
-        let put_ms = RESUME_MS + 1;
-        let fillers =
-            (1..=12).flat_map(|index| send_put(put_ms + 1_000 * index, 2, "filler", 100_000));
-        let script = [
-            pause_machine(stop_ms),
-            send_expiring_put(put_ms, Expiry::from_ttl_ms(20_000)),
-            fillers.collect(),
-            inject_fault(put_ms + 14_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 300),
-            poll_key("lock", put_ms + 18_000..put_ms + 23_000),
-        ];
-        let mut scenario = create_leg_scenario(LEADER, &script);
-        scenario.settings.max_log_bytes = 20_000;
-        let report = run_passing_scenario(scenario);
-        assert_eq!(report.load_counters.get_count("deadline_corrected"), 0);
-        assert_change_time(&report, None, put_ms + 20_000..put_ms + 22_000);
+    for create_pause in PAUSE_VARIANTS {
+        for stop_ms in [400, 450] {
+            let put_ms = RESUME_MS + 1;
+            let fillers =
+                (1..=12).flat_map(|index| send_put(put_ms + 1_000 * index, 2, "filler", 100_000));
+            let script = [
+                create_pause(stop_ms),
+                send_expiring_put(put_ms, Expiry::from_ttl_ms(20_000)),
+                fillers.collect(),
+                inject_fault(put_ms + 14_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 300),
+                poll_key("lock", put_ms + 18_000..put_ms + 23_000),
+            ];
+            let mut scenario = create_leg_scenario(LEADER, &script);
+            scenario.settings.max_log_bytes = 20_000;
+            let report = run_passing_scenario(scenario);
+            assert_eq!(report.load_counters.get_count("deadline_corrected"), 0);
+            assert_change_time(&report, None, put_ms + 20_000..put_ms + 22_000);
+        }
     }
 }
 
 /// The paused node restarts with the estimates of its old time, and is responsible for the expiry of some keys.
 #[test]
 fn short_stop_of_both_clocks_shortens_no_deadline_although_the_paused_node_restarts() {
-    for (stop_ms, delay_ms) in [(450, 0), (450, 1), (600, 2), (600, 3), (600, 4), (600, 5)] {
-        let put_ms = RESUME_MS + 1 + delay_ms;
-        let script = [
-            pause_machine(stop_ms),
-            send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
-            (0..16).flat_map(|index| create_hold(put_ms, index, 10_000)).collect(),
-            inject_fault(put_ms + 1_000, &[5], NodeFault::Kill, 300),
-            poll_key("lock", put_ms + 8_000..put_ms + 13_000),
-        ];
-        let report = run_script(PinnedProtocol::Dependency, &script);
-        assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+    for create_pause in PAUSE_VARIANTS {
+        for (stop_ms, delay_ms) in [(450, 0), (450, 1), (600, 2), (600, 3), (600, 4), (600, 5)] {
+            let put_ms = RESUME_MS + 1 + delay_ms;
+            let script = [
+                create_pause(stop_ms),
+                send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
+                (0..16).flat_map(|index| create_hold(put_ms, index, 10_000)).collect(),
+                inject_fault(put_ms + 1_000, &[5], NodeFault::Kill, 300),
+                poll_key("lock", put_ms + 8_000..put_ms + 13_000),
+            ];
+            let report = run_script(PinnedProtocol::Dependency, &script);
+            assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
+        }
     }
 }
 
 /// The paused node and two emptied ones get the hold in copies, before any replica has compared its measurement.
 #[test]
 fn stop_of_both_clocks_shortens_no_hold_although_a_majority_copies_it() {
-    for protocol in PROTOCOLS {
-        let script = [
-            pause_machine(8_000),
-            create_hold(RESUME_MS + 1, 0, 30_000),
-            inject_fault(RESUME_MS + 1_500, &[1, 2], NodeFault::Wipe, 100),
-            poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000),
-        ];
-        let report = run_script(protocol, &script);
-        assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
+    for create_pause in PAUSE_VARIANTS {
+        for protocol in PROTOCOLS {
+            let script = [
+                create_pause(8_000),
+                create_hold(RESUME_MS + 1, 0, 30_000),
+                inject_fault(RESUME_MS + 1_500, &[1, 2], NodeFault::Wipe, 100),
+                poll_key("leg/1", RESUME_MS + 20_000..RESUME_MS + 34_000),
+            ];
+            let report = run_script(protocol, &script);
+            assert_change_time(&report, Some(CAPACITY), RESUME_MS + 30_000..RESUME_MS + 32_000);
+        }
     }
 }
 
 /// While one of three members restarts, the readings of the resumed node are its own slow clock and one right one.
 #[test]
 fn stop_of_both_clocks_shortens_no_hold_although_one_of_three_members_is_silent() {
-    for stop_ms in [300, 2_500] {
-        for silent_node in 1..=4 {
-            let script = [
-                pause_machine(stop_ms),
-                create_hold(RESUME_MS + 1, 0, 10_000),
-                inject_fault(RESUME_MS + 1_800, &[silent_node], NodeFault::Wipe, 100),
-                poll_key("leg/1", RESUME_MS + 7_000..RESUME_MS + 14_000),
-            ];
-            let scenario = create_leg_scenario(PinnedProtocol::Timestamp, &script);
-            let report = run_passing_scenario(Scenario { replica_count: 3, ..scenario });
-            assert_change_time(&report, Some(CAPACITY), RESUME_MS + 10_000..RESUME_MS + 12_000);
+    for create_pause in PAUSE_VARIANTS {
+        for stop_ms in [300, 2_500] {
+            for silent_node in 1..=4 {
+                let script = [
+                    create_pause(stop_ms),
+                    create_hold(RESUME_MS + 1, 0, 10_000),
+                    inject_fault(RESUME_MS + 1_800, &[silent_node], NodeFault::Wipe, 100),
+                    poll_key("leg/1", RESUME_MS + 7_000..RESUME_MS + 14_000),
+                ];
+                let scenario = create_leg_scenario(PinnedProtocol::Timestamp, &script);
+                let report = run_passing_scenario(Scenario { replica_count: 3, ..scenario });
+                assert_change_time(&report, Some(CAPACITY), RESUME_MS + 10_000..RESUME_MS + 12_000);
+            }
         }
     }
 }
@@ -669,19 +702,41 @@ fn only_the_copy_of_its_own_range_has_a_measurement() {
 
 #[test]
 fn stop_of_both_clocks_shortens_no_hold_and_no_extension() {
-    let extension = HoldAction::Extend { hold_id: get_first_hold_id(), ttl_ms: 10_000 };
-    // The extension's computed deadline precedes the stored one.
-    let extended_hold = [
-        create_hold(CREATION_MS, 0, RESUME_MS - CREATION_MS + 4_000),
-        send_hold_request(RESUME_MS + 1, 0, "extend", extension),
-    ];
-    for requests in [create_hold(RESUME_MS + 1, 0, 10_000), extended_hold.concat()] {
-        for protocol in PROTOCOLS {
-            let reads = poll_key("leg/1", RESUME_MS + 3_000..RESUME_MS + 18_000);
-            let report = run_script(protocol, &[pause_machine(20_000), requests.clone(), reads]);
-            assert_change_time(&report, Some(CAPACITY), RESUME_MS + 10_000..RESUME_MS + 12_000);
+    for create_pause in PAUSE_VARIANTS {
+        let extension = HoldAction::Extend { hold_id: get_first_hold_id(), ttl_ms: 10_000 };
+        // The extension's computed deadline precedes the stored one.
+        let extended_hold = [
+            create_hold(CREATION_MS, 0, RESUME_MS - CREATION_MS + 4_000),
+            send_hold_request(RESUME_MS + 1, 0, "extend", extension),
+        ];
+        for requests in [create_hold(RESUME_MS + 1, 0, 10_000), extended_hold.concat()] {
+            for protocol in PROTOCOLS {
+                let reads = poll_key("leg/1", RESUME_MS + 3_000..RESUME_MS + 18_000);
+                let report = run_script(protocol, &[create_pause(20_000), requests.clone(), reads]);
+                assert_change_time(&report, Some(CAPACITY), RESUME_MS + 10_000..RESUME_MS + 12_000);
+            }
         }
     }
+}
+
+/// The timer selects these holds before their common deadline. Each read shows the expiries of 20 ms.
+#[test]
+fn first_expiries_of_a_burst_of_holds_keep_their_spacing() {
+    let holds = (0..1_000).flat_map(|index| create_hold(CREATION_MS + index, index, 6_000 - index));
+    let reads = (CREATION_MS + 5_900..CREATION_MS + 8_000)
+        .step_by(20)
+        .flat_map(|time_ms| send_request(time_ms, 5, Request::Get("leg/1".into())));
+    let report = run_script(LEADER, &[holds.collect(), reads.collect()]);
+    let counters = Vec::from_iter(
+        list_reads(&report).iter().filter_map(|(_, state)| parse_counter(state.value.as_deref()?)),
+    );
+    assert_eq!((counters[0], counters.last()), (CAPACITY - 2_000, Some(&CAPACITY)));
+    let max_count = counters.windows(2).map(|pair| (pair[1] - pair[0]) / 2).max().unwrap();
+    // Without the spacing, each of the five nodes starts its initial limit of 128 at once.
+    assert!(
+        max_count < 5 * 128 * 3 / 4,
+        "Response at the end: {max_count} holds have expired within 20 ms"
+    );
 }
 
 #[test]
