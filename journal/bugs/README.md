@@ -123,12 +123,19 @@ A state "at 0.3.0" has not been updated since that release;
 | Class | Bug | State |
 |---|---|---|
 | A | [A burst of deadlines expired a key early](expiry/burst-drops-measurement.md) | Fixed |
+| A | [A restart after a forward step of the clocks expired all earlier keys](expiry/restart-drops-unsettled-step.md) | Fixed after 0.4.0 |
 | A | [A restored key expired early after a suspension](expiry/restored-deadline-early.md) | Fixed |
+| A | [A script deleted its key by a wrong clock](expiry/script-uses-gateway-clock.md) | Fixed after 0.4.0 |
+| A | [A second step of the clocks expired all earlier keys](expiry/second-step-expires-keys.md) | Fixed after 0.4.0 |
+| A | [An extension after a forward step of the clocks shortened its hold](expiry/unsettled-step-shortens-holds.md) | Fixed after 0.4.0 |
 | A | [An overdue key blocked a rate limiter](expiry/overdue-key-blocks-rate-limiter.md) | Fixed |
 | A | [Deadlines were late after a pause, and `GT` and `LT` replied the opposite](expiry/deadline-late-after-pause.md) | Fixed |
+| A | [One fast clock in a bare majority set the remaining time](expiry/bare-majority-remaining-time.md) | Fixed after 0.4.0 |
 | A | [One region's clocks decided on deadlines](expiry/wrong-region-sets-deadlines.md) | Fixed |
 | A | [Three fast clocks of ten expired keys early](expiry/copyset-clocks-expire-keys-early.md) | Fixed |
 | A | [`PTTL` was too high](expiry/remaining-time-extends-deadline.md) | Fixed |
+| B | [A cluster's first deadline was refused while most nodes were down](expiry/first-deadline-needs-half-of-nodes.md) | Partly fixed after 0.4.0 |
+| B | [A lock from before a correction of fast clocks outlives its duration](expiry/lock-outlives-clock-correction.md) | Open |
 | B | [A restart extended a duration in later copies](expiry/restart-extends-copied-duration.md) | Partly fixed |
 | B | [A restarted node refused deadlines without the configuration log](expiry/restarted-node-refuses-deadlines.md) | Fixed |
 | B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
