@@ -7,13 +7,14 @@ use epochkv_client::proto::request::Operation;
 use epochkv_client::proto::response::Outcome;
 use epochkv_client::proto::transaction_operation::Kind as Step;
 use epochkv_client::proto::{self, TransactionFields};
+use epochkv_client::{Watch, WatchEvent, WatchTarget};
 use epochkv_kv::MAX_VALUE_SIZE;
 use epochkv_local_cluster::LocalCluster;
 use futures::StreamExt;
 
 use super::load::{create_batch, create_failing_put, create_id, send_batch};
 use super::{MIB, assert_memory_bound, create_value, list_nodes, start_cluster};
-use crate::common::{connect_client, wait_until};
+use crate::common::{TIMEOUT, connect_client, wait_until};
 
 /// Each copies 1 MiB.
 const REQUEST_COUNT: usize = 1_200;
@@ -110,4 +111,42 @@ async fn queued_duplicates_of_a_request_with_a_large_record_stay_within_the_boun
     execute_batch(&cluster, [create_update(1)]).await;
     assert_batch_is_bounded(&cluster, create_update(1), |index| duplicates[index % 2].clone())
         .await;
+}
+
+#[tokio::test]
+async fn deadline_changes_of_a_watched_value_stay_within_the_bound() {
+    let cluster = start_cluster(1, MAX_DATA_BYTES, &[]).await;
+    let client = connect_client(&cluster, None).await;
+    client.put(KEY, create_value(MAX_VALUE_SIZE)).await.unwrap();
+    let mut watch = client.watch(WatchTarget::Key(KEY.into()), None);
+    receive_version(&mut watch, 1).await;
+    let create_change = |_| {
+        let expiry = Some(proto::Expiry { kind: Some(proto::expiry::Kind::TtlMs(3_600_000)) });
+        let (key, request_id) = (KEY.into(), create_id(60));
+        Operation::SetExpiry(
+            proto::SetExpiryRequest { key, request_id, expiry, ..Default::default() }.into(),
+        )
+    };
+    // The changes in a queue execute together, at its drain.
+    for first in [create_change(0), create_update(MAX_VALUE_SIZE)] {
+        assert_batch_is_bounded(&cluster, first, create_change).await;
+        receive_version(&mut watch, client.get(KEY).await.unwrap().version).await;
+    }
+    assert_memory_bound(&cluster, MAX_RESIDENT_BYTES);
+}
+
+/// Reads `watch` until an event has at least `version`. Each must have the whole value.
+async fn receive_version(watch: &mut Watch, version: u64) {
+    let receive_events = async {
+        loop {
+            let events = watch.receive_update().await.unwrap().events;
+            let has_value =
+                |event: &WatchEvent| event.value.as_ref().map(Bytes::len) == Some(MAX_VALUE_SIZE);
+            assert!(events.iter().all(has_value));
+            if events.iter().any(|event| event.version >= version) {
+                break;
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, receive_events).await.unwrap();
 }

@@ -64,7 +64,8 @@ pub(crate) fn run_batch(
                     let request_number = is_origin.then_some(instance.proposal.request_number);
                     let mut sink = events
                         .create_sink(Some(range), release, request_number)
-                        .with_watched_range(is_watched.then_some(range));
+                        .with_watched_range(is_watched.then_some(range))
+                        .with_payload_bytes(instance.proposal.payload.len());
                     let outcome = states.get_state_mut(range).apply(range, instance, &mut sink);
                     if !is_origin {
                         continue;

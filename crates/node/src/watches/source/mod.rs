@@ -32,6 +32,7 @@ use crate::format::{
 };
 use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
+use crate::state_events::WatchedChange;
 use crate::transactions::NodeParts;
 use crate::{CopyRequest, Request, Response};
 
@@ -334,7 +335,8 @@ impl Source {
         }
     }
 
-    /// Adds the executed changes of live keys to their sessions. A feed whose session has no room loses its subscriptions.
+    /// Adds the executed changes of live keys to their sessions. A feed loses its subscriptions if its session has no room,
+    /// or if one of its changes lacks the value.
     pub fn forward_changes(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
         if !context.events.get_state_events().has_watched_changes() {
             return;
@@ -350,12 +352,11 @@ impl Source {
                 Vec::new()
             })
         };
-        let (mut open_bytes, mut dropped_feeds) = (0, Vec::new());
+        let mut open_bytes = 0;
         let mut push_chunks = |chunks: &mut FxHashMap<FeedKey, Option<Vec<u8>>>| {
             for (&feed, slot) in chunks {
                 if let Some(chunk) = slot.take_if(|chunk| !chunk.is_empty()) {
                     *slot = push_chunk(feed, chunk);
-                    dropped_feeds.extend(slot.is_none().then_some(feed));
                 }
             }
         };
@@ -363,12 +364,17 @@ impl Source {
             let Some(WatchedRange { index, progress, .. }) = self.ranges.get_mut(&range) else {
                 continue;
             };
-            for id in index.iter_matching_ids(change.key) {
+            let key = change.get_key();
+            for id in index.iter_matching_ids(key) {
                 let Subscription { feed, live_keys, .. } = &self.subscriptions[id];
-                if live_keys.as_ref().is_some_and(|keys| keys.contains(change.key))
+                if live_keys.as_ref().is_some_and(|keys| keys.contains(key))
                     && let Some(chunk) = chunks.entry(*feed).or_insert(Some(Vec::new()))
                 {
                     progress.has_new_changes = true;
+                    let WatchedChange::Complete(change) = change else {
+                        chunks.insert(*feed, None);
+                        continue;
+                    };
                     let size = chunk.len();
                     encode_change(change, chunk);
                     open_bytes += chunk.len() - size;
@@ -380,6 +386,8 @@ impl Source {
             }
         }
         push_chunks(&mut chunks);
+        let dropped_feeds =
+            chunks.into_iter().filter_map(|(feed, slot)| slot.is_none().then_some(feed));
         for feed in dropped_feeds {
             context.count_event("watch_source_overflow");
             for id in self.feeds[&feed].subscription_ids.clone() {
