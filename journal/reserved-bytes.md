@@ -46,5 +46,5 @@ The check added no measurable time to `cargo bench -p epochkv-kv --bench queues`
 ## Limits
 
 - Below cluster version 6 nothing enforces the estimate.
-- A batch whose IDs have over 16 MiB of results waits until its key has no queue.
-- A watch gets the whole value for each change of a deadline, and no reservation covers that copy.
+- A batch whose IDs have over 16 MiB of results in queued commands, or of other operations, waits until those drain or its key has no queue.
+- The copies for watches have [a limit of their own](bugs/disk-and-memory/watch-copies-value-per-deadline-change.md).

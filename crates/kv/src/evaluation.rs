@@ -5,8 +5,8 @@ use bytes::Bytes;
 use crate::key_state::KeyState;
 use crate::lifetime::evaluate_lifetime_operation;
 use crate::payload::{
-    Addition, BatchView, Change, ConditionView, OperationView, PartOperationView, PartView,
-    create_view,
+    Addition, BatchView, Change, CommandView, ConditionView, OperationView, PartOperationView,
+    PartView, create_view,
 };
 use crate::queue::StoredResult;
 use crate::records::{KeyRecord, parse_counter};
@@ -153,6 +153,11 @@ pub(crate) fn abort_summary(summary: &mut WriteResult, version: u64) {
     (summary.status, summary.version) = (WriteStatus::ConditionFailed, version);
 }
 
+/// Returns whether a batch whose results have `value_bytes` so far ends before the step `command`.
+pub(crate) fn ends_batch_before(command: &CommandView, value_bytes: usize) -> bool {
+    value_bytes >= MAX_VALUE_SIZE && command.operation.may_return_value()
+}
+
 /// Collects the results of the steps of `batch` by their index, until the batch ends or `find_result` gives `None`.
 pub(crate) fn collect_batch_results(
     batch: &BatchView,
@@ -161,7 +166,7 @@ pub(crate) fn collect_batch_results(
 ) -> Option<Vec<WriteResult>> {
     let (mut results, mut value_bytes) = (Vec::with_capacity(step_count), 0);
     for (index, step) in batch.steps[..step_count].iter().enumerate() {
-        if value_bytes >= MAX_VALUE_SIZE && step.command.operation.may_return_value() {
+        if ends_batch_before(&step.command, value_bytes) {
             break;
         }
         let result = find_result(index)?;

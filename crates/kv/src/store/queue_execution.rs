@@ -11,7 +11,7 @@ use crate::codec::Reader;
 use crate::evaluation::{abort_summary, evaluate_part};
 use crate::key_state::KeyState;
 use crate::packed_map::Position;
-use crate::payload::{PartView, PayloadView};
+use crate::payload::{PartView, PayloadView, find_reservation};
 use crate::queue::{DrainVisitor, EntrySizes, IdState, QueuedId};
 use crate::records::KeyRecord;
 use crate::request_id::EncodedId;
@@ -109,7 +109,7 @@ impl Store {
         }
         let entry = QueueEntry {
             outcome: None,
-            ids: self.check_queued_ids(payload, time),
+            ids: self.check_queued_ids(payload, bytes, time),
             payload: bytes.into(),
             sizes: EntrySizes::from_payload(payload, bytes),
         };
@@ -136,14 +136,26 @@ impl Store {
     fn check_queued_ids(
         &mut self,
         payload: &PayloadView,
+        bytes: &[u8],
         time: CommandTime,
     ) -> SmallVec<[QueuedId; 1]> {
         let key = payload.get_key();
+        // Below cluster version 6, whose payloads have no reservation, an entry keeps every stored result.
+        let reachable_id_count = match payload {
+            PayloadView::Batch(_)
+                if self.requests.has_large_records() && find_reservation(bytes).is_some() =>
+            {
+                self.measure_stored_results(payload, time).reachable_id_count
+            }
+            _ => usize::MAX,
+        };
         let check_id = |(index, (id, is_resolve))| {
             let time = payload.get_id_time(index, time);
             let slot = self.requests.find_slot_in_any_case(id, key);
             let state = match self.check_request_id(&slot, id, key, is_resolve, time) {
                 IdCheck::Fresh => IdState::Fresh,
+                // No evaluation reads this state, and no reservation covers the result.
+                IdCheck::Stored if index >= reachable_id_count => IdState::Expired,
                 IdCheck::Stored => IdState::Stored(self.get_stored_result(&slot).into()),
                 IdCheck::Expired => IdState::Expired,
             };

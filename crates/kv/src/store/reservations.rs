@@ -6,6 +6,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Store;
+use crate::evaluation::ends_batch_before;
 use crate::payload::{PayloadView, find_reservation};
 use crate::reservation::MAX_UNRESERVED_BYTES;
 use crate::{ApplySink, CommandOutcome, CommandTime, MAX_BATCH_RESULT_BYTES};
@@ -13,6 +14,13 @@ use crate::{ApplySink, CommandOutcome, CommandTime, MAX_BATCH_RESULT_BYTES};
 /// Returns `size`, or 0 if that needs no reservation.
 fn omit_small_size(size: usize) -> usize {
     if size > MAX_UNRESERVED_BYTES { size } else { 0 }
+}
+
+/// The large stored results that a payload may return.
+pub(super) struct StoredResults {
+    size: usize,
+    /// The later steps of a batch never execute: each earlier one returns its stored value, or else ends the batch.
+    pub reachable_id_count: usize,
 }
 
 impl Store {
@@ -46,7 +54,7 @@ impl Store {
         let may_exceed =
             queued_result_bytes > value_bytes || matches!(payload, PayloadView::Batch(_));
         let queued_bytes = if may_exceed { self.measure_queued_results(payload) } else { 0 };
-        value_bytes.max(queued_bytes).max(self.measure_stored_results(payload, time))
+        value_bytes.max(queued_bytes).max(self.measure_stored_results(payload, time).size)
     }
 
     /// Returns the size of the large results that queued commands will store under the request IDs of `payload`.
@@ -75,17 +83,27 @@ impl Store {
         entry_sizes.into_values().sum()
     }
 
-    /// Returns the total size of the large request records under the IDs of `payload`.
-    fn measure_stored_results(&self, payload: &PayloadView, time: CommandTime) -> usize {
+    /// Measures the large request records under the IDs of `payload`, up to the step at which they end a batch.
+    pub(super) fn measure_stored_results(
+        &self,
+        payload: &PayloadView,
+        time: CommandTime,
+    ) -> StoredResults {
         let (key, ids) = (payload.get_key(), payload.list_recorded_ids());
-        let sizes = ids.iter().enumerate().map(|(index, &(id, _))| {
+        let mut size = 0;
+        for (index, &(id, _)) in ids.iter().enumerate() {
+            if let PayloadView::Batch(batch) = payload
+                && ends_batch_before(&batch.steps[index].command, size)
+            {
+                return StoredResults { size, reachable_id_count: index };
+            }
             let slot = self.requests.find_slot_in_any_case(id, key);
             // Replicas differ in which expired records they still hold.
             let record = (self.requests.get_record(&slot))
                 .filter(|_| !self.is_id_expired(slot.get_id(), payload.get_id_time(index, time)));
-            omit_small_size(record.map_or(0, |record| record.get_value_size()))
-        });
-        sizes.sum()
+            size += omit_small_size(record.map_or(0, |record| record.get_value_size()));
+        }
+        StoredResults { size, reachable_id_count: ids.len() }
     }
 
     /// Returns the outcome of `payload`, whose encoding is `bytes`, if it would copy more than it has reserved.

@@ -208,3 +208,34 @@ fn resolved_transaction_omits_values_above_the_result_limit() {
     );
     assert_eq!(resolve_gets(9), Some((TransactionStatus::Applied, 10, 0)));
 }
+
+#[test]
+fn queued_batch_reserves_only_the_stored_results_before_its_end() {
+    let (mut store, mut steps) = (Store::new(0), Vec::new());
+    apply_item(&mut store, &create_command("put", create_put(MAX_VALUE_SIZE / 2, false)), 0);
+    for index in 0..40 {
+        let request_id = bytes::Bytes::from(format!("swap-{index}"));
+        let operation = create_put(MAX_VALUE_SIZE / 2, true);
+        let swap = Command { key: "a".into(), request_id: request_id.clone(), operation };
+        apply_item(&mut store, &LogItem::Command(swap), MAX_VALUE_SIZE);
+        steps.push(BatchStep { request_id, operation: Operation::Resolve });
+    }
+    let batch = LogItem::Batch(Batch { key: "a".into(), steps });
+    let outcome = apply_item(&mut store.clone(), &batch, 0);
+    assert!(matches!(outcome, CommandOutcome::Batch(results) if results.len() == 2));
+
+    apply_item(&mut store, &create_part(1, "other", create_add(1)), 0);
+    assert_eq!(store.compute_required_bytes(&batch.encode_payload(b"a")), MAX_VALUE_SIZE);
+    let mut earlier = store.clone();
+    assert!(matches!(apply_item(&mut store, &batch, MAX_VALUE_SIZE), CommandOutcome::Queued(_)));
+    assert!(store.get_unsettled_bytes() < 3 * MAX_VALUE_SIZE as u64);
+
+    // The entry of cluster version 5 has every result, and the same effect.
+    apply_payload(&mut earlier, &batch.encode_payload(b"a"), 1000);
+    assert!(earlier.get_unsettled_bytes() > 20 * MAX_VALUE_SIZE as u64);
+    let [actual, expected] = [store, earlier].map(|mut store| {
+        drain_part(&mut store, 1);
+        store.compute_digest()
+    });
+    assert_eq!(actual, expected);
+}
