@@ -24,8 +24,8 @@ in which the node loses all of its ranges, so it was not kept.
 a second node stopped, 1,700 and 2,200 free bytes per replica took the disk to 0 blocks, but the node did not exit in any of four runs.
 
 **Tests.** `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica` (`crates/simulator/tests/regressions/full_disk_images.rs`) fails without the fix.
-`full_member_fetches_empty_deltas_that_are_within_its_shares` is its control. The simulator's reported free space does not fall with its writes, so the expected failure for the exit
-is a script, `tests/known_issues/core/catch_up_fills_disk.py`.
+`full_member_fetches_empty_deltas_that_are_within_its_shares` is its control. The simulator's reported free space does not fall with its writes, and it does not show the exit.
+That has [a fix of its own](log-write-without-space.md): a node whose log finds no space now waits for it.
 
 ## Record
 

@@ -14,7 +14,15 @@ Running on would not restore the replica:
 1. The damaged files may be the last copy of an acknowledged write, which the node cannot know before it has a peer's complete image. So it may delete neither them nor their remnant.
 2. That image is about as large as the remnant that did not fit, and needs its size twice. So the replica could never be rebuilt, and the damaged files never be removed.
 3. After damage to the log, every replica needs such an image. After damage to one snapshot, the other replicas could run, but the log could never be truncated, because it holds the
-   lost replica's commands. The node would then exit at the end of the same free space.
+   lost replica's commands. Its log would then stop at the end of the same free space.
+
+| Option | Why not |
+|---|---|
+| Set every file aside, which needs no space, and start empty | `salvage` can read such files, but the running cluster cannot. If they hold a range's last copy, it is then out of reach also after the disk has grown. The node could not be rebuilt either (2). |
+| Remove each segment once its records are in snapshot files | Every segment mixes all replicas, so none is free before the last file is written. The frames after the damage are in no file. |
+| Wait for space in the start | The node serves nothing meanwhile, as with the restarts of a supervisor, and the error with its remedies would be less visible. |
+
+The start therefore refuses, and keeps every record. The same directory starts once the disk has room.
 
 A disk of the [documented size](../../../docs/internals/storage.md#disk-space) has room for a damaged log, and for the remnants of `min_free_disk_bytes` of damaged snapshots.
 `start_with_a_damaged_log_names_the_lack_of_disk_space_and_succeeds_with_more` checks the error, and `tests/known_issues/tools/remnants_need_disk_space.py` shows the exit.

@@ -21,7 +21,9 @@ its range stays degraded until the disk has space.
 **What remains.** Found by an independent test of the fix, by a model. A rebuild that cannot finish uses the free space and frees none: `is_needed` admits each image separately, but only the complete rebuild removes the set-aside files.
 The request records of deletes then grow the fetched replicas until the node exits with `No space left on device`, also after a restart. With 286 MiB of data and 400 MiB free, that took 20 to 40 s of deletes at over 10 MB/s.
 No data is lost, and the other nodes keep running. This is a regression: before the fix, the node fetched nothing and kept running.
-The fix is kept because the earlier stall needed only one damaged frame. No further fix was attempted. `tests/known_issues/tools/partial_rebuild_exhausts_disk.py` is the expected failure.
+The fix is kept because the earlier stall needed only one damaged frame.
+The exit has since been fixed: [deletes are limited](../disk-and-memory/deletes-exhaust-full-disk.md) by the free space, and [the log waits](../disk-and-memory/log-write-without-space.md) for space.
+The rebuild still needs an operator to free space, because the set-aside files may be the last copy of the ranges that it lacks.
 
 ## Record
 

@@ -35,7 +35,7 @@ pub enum Command {
     ///
     /// SIGTERM or SIGINT makes the node hand its ranges over, finish its requests and exit with status 0. A second
     /// signal, or one during the start, ends it at once. SIGHUP makes it read its certificates and tokens again; other
-    /// settings need a restart. It exits with status 1 after a failed write or sync of its log, and with 2 if the
+    /// settings need a restart. It exits with status 1 after an I/O error or a failed sync of its log, and with 2 if the
     /// configuration is invalid.
     Node(node::Arguments),
     /// Create a certificate authority, node certificates and tokens

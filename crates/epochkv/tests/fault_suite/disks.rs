@@ -39,10 +39,20 @@ fn start_fault(cluster: &TestCluster, node: NodeId, name: &str) -> PathBuf {
 
 test_each_protocol!(ranges_serve_while_a_disk_is_stalled);
 async fn ranges_serve_while_a_disk_is_stalled(protocol: Protocol) {
+    assert_node_resumes_after_fault(protocol, "stalled").await;
+}
+
+test_each_protocol!(node_waits_while_its_disk_has_no_space);
+async fn node_waits_while_its_disk_has_no_space(protocol: Protocol) {
+    assert_node_resumes_after_fault(protocol, "full").await;
+}
+
+/// Checks that the ranges continue without a node that has the fault `name`, and that it rejoins them without a restart.
+async fn assert_node_resumes_after_fault(protocol: Protocol, name: &str) {
     let (options, _directory) = create_options();
     let (cluster, load) = TestCluster::start_loaded(options, protocol).await;
     for node in FAULTY_NODES {
-        let fault = start_fault(&cluster, node, "stalled");
+        let fault = start_fault(&cluster, node, name);
         common::wait_until(&format!("the epochs no longer name node {node}"), async || {
             let ranges = cluster.admin.list_ranges().await.unwrap();
             let mut members = ranges.iter().flat_map(|epoch| &epoch.members);
@@ -50,6 +60,7 @@ async fn ranges_serve_while_a_disk_is_stalled(protocol: Protocol) {
         })
         .await;
         load.wait_for_progress().await;
+        assert_ne!(cluster.get_process_state(node).unwrap(), ProcessState::Exited);
         fs::remove_file(fault).unwrap();
         cluster.verify_replicas().await;
     }
@@ -60,8 +71,9 @@ test_each_protocol!(failed_write_or_sync_stops_only_that_node);
 async fn failed_write_or_sync_stops_only_that_node(protocol: Protocol) {
     let (options, _directory) = create_options();
     let (cluster, load) = TestCluster::start_loaded(options, protocol).await;
-    for (node, name) in
-        FAULTY_NODES.into_iter().flat_map(|node| [(node, "full"), (node, "failing")])
+    for (node, name) in FAULTY_NODES
+        .into_iter()
+        .flat_map(|node| ["unwritable", "failing", "full-at-sync"].map(|name| (node, name)))
     {
         let fault = start_fault(&cluster, node, name);
         common::wait_until(&format!("node {node} exits with a {name} disk"), async || {

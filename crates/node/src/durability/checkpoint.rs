@@ -62,6 +62,13 @@ impl Checkpoint {
     }
 }
 
+/// Returns `max_log_bytes`, or less on a full disk, whose log still grows by deletes and by reads of several keys.
+fn get_log_limit_bytes(context: &NodeContext) -> u64 {
+    let disk_limit_bytes =
+        context.get_capacity().find_log_limit_bytes(context.log.get_retained_bytes());
+    context.get_settings().max_log_bytes.min(disk_limit_bytes.unwrap_or(u64::MAX))
+}
+
 /// The snapshot files of a node. It has at most one job at the worker.
 #[derive(Debug, Default)]
 pub(crate) struct Checkpointer {
@@ -136,7 +143,7 @@ impl Checkpointer {
         context.log_backlogs.handle_tick(version, &mut context.links, now_us);
         let is_disk_full = context.get_capacity().is_disk_full();
         let max_log_bytes = context.get_settings().max_log_bytes;
-        self.trigger.record_state(memory, is_disk_full, max_log_bytes);
+        self.trigger.record_state(memory, is_disk_full, get_log_limit_bytes(context));
         self.obsolete.update_limit(memory.stored_bytes, is_disk_full, max_log_bytes);
         let limit_bytes = self.trigger.get_limit_bytes(context.get_own_id());
         // Increments count threefold, because their scans and syncs take longer than their writes.
@@ -216,12 +223,15 @@ impl Checkpointer {
     /// Runs after each batch.
     pub fn update_log_backlog(&self, context: &mut NodeContext) {
         let (log_bytes, max_log_bytes) =
-            (context.log.get_retained_bytes(), context.get_settings().max_log_bytes);
+            (context.log.get_retained_bytes(), get_log_limit_bytes(context));
+        let is_limited_by_disk = max_log_bytes < context.get_settings().max_log_bytes;
         // A full disk refuses growth anyway, and only deletes can make the file fit that it has rejected.
         let is_disk_full = context.get_capacity().is_disk_full();
         let backlog = (self.checkpoint.as_ref())
             .filter(|checkpoint| !(checkpoint.has_failed_write && is_disk_full))
-            .map(|checkpoint| checkpoint.progress.compute_backlog(log_bytes, max_log_bytes))
+            .map(|checkpoint| {
+                checkpoint.progress.compute_backlog(log_bytes, max_log_bytes, is_limited_by_disk)
+            })
             .unwrap_or_default();
         if backlog == LogBacklog::Excessive && context.log_backlogs.get_own_backlog() != backlog {
             context.count_event("log_backlog_limits_writes");

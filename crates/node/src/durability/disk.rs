@@ -40,7 +40,7 @@ impl<F: FileSystem> Storage<F> {
             self.log.set_spare_space(spare_space);
         }
         self.log.sync()?;
-        self.marker.write_position(batch.log_position)?;
+        F::retry_while_full(|| self.marker.write_position(batch.log_position))?;
         if let Some((position, _)) = batch.truncation {
             self.log.truncate_before(position.0);
         }

@@ -31,6 +31,12 @@ const FREE_BYTES_PER_RECORD_BYTE: u64 = 4;
 /// Below this free space they may not grow at all, because the log's next segment does not fit.
 const MIN_FREE_BYTES_FOR_RECORDS: u64 = LOG_RESERVE_BYTES / 2;
 
+/// On a full disk, the log's limit is the space that it can use divided by this. The log reaches three times its limit
+/// before writes are refused, and its files can take twice its size.
+const FREE_BYTES_PER_LOG_BYTE: u64 = 8;
+/// A lower limit would start a checkpoint for every segment.
+const MIN_LOG_LIMIT_BYTES: u64 = 1 << 20;
+
 /// From this share of the process's memory limit, in percent, its resident memory makes a node full.
 const FULL_RESIDENT_PERCENT: u64 = 90;
 /// Below this share it has room again. The gap keeps one transfer or snapshot from changing the state twice.
@@ -148,6 +154,14 @@ impl Capacity {
 
     pub fn record_free_disk_space(&mut self, free_bytes: u64) {
         self.free_disk_bytes = Some(free_bytes);
+    }
+
+    /// Returns what a full disk permits in place of `max_log_bytes`, for a log that has `log_bytes`.
+    pub fn find_log_limit_bytes(&self, log_bytes: u64) -> Option<u64> {
+        let usable_bytes =
+            self.free_disk_bytes.filter(|_| self.is_disk_full)?.saturating_add(log_bytes);
+        // Images have a reservation of their own, and a checkpoint waits for them.
+        Some((usable_bytes / FREE_BYTES_PER_LOG_BYTE).max(MIN_LOG_LIMIT_BYTES) + self.image_bytes)
     }
 
     /// Returns the size of the further images for which a full disk has room, in the log and in their snapshots.

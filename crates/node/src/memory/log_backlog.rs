@@ -34,14 +34,22 @@ pub(crate) struct CheckpointProgress {
 }
 
 impl CheckpointProgress {
-    pub fn compute_backlog(self, log_bytes: u64, max_log_bytes: u64) -> LogBacklog {
+    /// If `max_log_bytes` `is_limited_by_disk`, the tolerance of [`MIN_BACKLOG_BYTES`] does not exceed it.
+    pub fn compute_backlog(
+        self,
+        log_bytes: u64,
+        max_log_bytes: u64,
+        is_limited_by_disk: bool,
+    ) -> LogBacklog {
         let Self { start_log_bytes, written_file_count, pending_file_count } = self;
         let progress_percent = PROGRESS_PERCENT * written_file_count
             / (written_file_count + pending_file_count).max(1);
         let compute_bytes = |percent| (max_log_bytes / 100).saturating_mul(percent);
         // A log that is longer at the start, as after a restart, gets the same growth.
         let offset_bytes = start_log_bytes.saturating_sub(compute_bytes(EXCESSIVE_PERCENT));
-        let counted_bytes = log_bytes.saturating_sub(offset_bytes + MIN_BACKLOG_BYTES);
+        let tolerance_bytes =
+            MIN_BACKLOG_BYTES.min(if is_limited_by_disk { max_log_bytes } else { u64::MAX });
+        let counted_bytes = log_bytes.saturating_sub(offset_bytes + tolerance_bytes);
         if counted_bytes > compute_bytes(EXCESSIVE_PERCENT + progress_percent) {
             LogBacklog::Excessive
         } else if counted_bytes > compute_bytes(GROWING_PERCENT + progress_percent) {

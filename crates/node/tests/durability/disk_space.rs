@@ -1,6 +1,6 @@
 //! The space that a data directory takes, after its keys were deleted.
 
-use epochkv_kv::{Command, Condition, Operation, WriteStatus};
+use epochkv_kv::{Command, Condition, Operation, Transaction, TransactionOperation, WriteStatus};
 use epochkv_node::{Refusal, Request, Response};
 use epochkv_storage::{MemoryFileSystem, OsFileSystem};
 use tempfile::TempDir;
@@ -100,6 +100,49 @@ fn deletes_do_not_take_the_space_that_the_log_of_a_full_disk_needs() {
     assert!(results.count() > 1_000);
     assert!(matches!(responses.last(), Some(Response::Refused(Refusal::Full(_)))));
     assert_eq!(process.get_counter("snapshot_failed"), 0);
+}
+
+/// Sends 120 MB of reads of two keys, which the log stores, to a node with 24 MiB free. Returns the responses.
+fn read_on_full_disk(runs_jobs: bool) -> Vec<Response> {
+    const DISK_BYTES: u64 = 24 * MIB;
+    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let mut process =
+        Process::try_start_with_log_limit(1, &data, &marker, 512 * MIB).unwrap().apply_genesis();
+    data.set_capacity(DISK_BYTES);
+    process.node.set_disk_full(true);
+    let condition = Condition::ValueEquals(vec![7; 100_000].into());
+    let operations = ["a", "b"].map(|key| TransactionOperation {
+        key: key.into(),
+        operation: Operation::Check { condition: condition.clone() },
+        is_required: false,
+    });
+    let read =
+        Transaction { request_id: "".into(), operations: operations.into(), returns_values: false };
+    let mut responses = Vec::new();
+    for _ in 0..600 {
+        process.node.record_free_disk_space(DISK_BYTES - data.get_used_size());
+        // It panics if the log has no space.
+        let outputs = process.run_step([Request::Transaction(read.clone())]);
+        for job in outputs.jobs.into_iter().filter(|_| runs_jobs) {
+            process.node.handle_job_result(process.worker.run(job, drop));
+        }
+        responses.extend(outputs.responses.into_iter().map(|(_, response)| response));
+    }
+    responses
+}
+
+#[test]
+fn checkpoints_keep_the_reads_in_the_log_within_the_free_space() {
+    let responses = read_on_full_disk(true);
+    let results = responses.iter().filter(|response| matches!(response, Response::Transaction(_)));
+    assert!(results.count() > 500, "last response {:?}", responses.last());
+}
+
+#[test]
+fn reads_of_several_keys_are_refused_while_the_checkpoint_of_a_full_disk_is_behind() {
+    let responses = read_on_full_disk(false);
+    assert!(responses.iter().any(|response| matches!(response, Response::Transaction(_))));
+    assert!(matches!(responses.last(), Some(Response::Refused(_))), "{:?}", responses.last());
 }
 
 #[test]

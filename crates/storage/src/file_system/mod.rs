@@ -49,6 +49,12 @@ pub trait FileSystem: Clone + Send + 'static {
     /// Returns a number that clients cannot predict, so that no stored value can pose as a frame.
     fn generate_salt(&self) -> u64;
 
+    /// Repeats `operation` until it no longer fails for lack of space. It must be idempotent, and must not sync: a failed
+    /// sync may have dropped earlier writes. By default it runs once, for a file system on which waiting frees no space.
+    fn retry_while_full<T>(mut operation: impl FnMut() -> Result<T>) -> Result<T> {
+        operation()
+    }
+
     /// Returns how many threads a recovery may use. With one, its file operations have a fixed order.
     fn get_reader_count(&self) -> usize {
         1

@@ -7,6 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 use rustix::io::{Errno, retry_on_intr};
@@ -16,6 +17,10 @@ use crate::StorageError;
 use crate::error::Result;
 
 const SECTOR_SIZE: usize = 4096;
+/// The pause before a write that has found no space is repeated.
+const SPACE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+/// Such a write logs an error at every this many failures, which is once per minute.
+const FAILURES_PER_MESSAGE: u64 = 1_200;
 /// The largest single direct write, and so the largest aligned buffer.
 const MAX_DIRECT_WRITE_SIZE: usize = 1 << 20;
 /// More threads would wait for the one that reads the log.
@@ -207,6 +212,22 @@ impl FileSystem for OsFileSystem {
     fn sync_directory(&self) -> Result<()> {
         self.sync_delay.wait_for_disk();
         self.directory.sync_all().map_err(|error| convert_error("sync", &self.path, error))
+    }
+
+    fn retry_while_full<T>(mut operation: impl FnMut() -> Result<T>) -> Result<T> {
+        let mut failure_count = 0;
+        loop {
+            match operation() {
+                Err(error) if error.is_disk_full() => {
+                    if failure_count % FAILURES_PER_MESSAGE == 0 {
+                        tracing::error!(%error, "the log waits for disk space, and the node cannot vote until then");
+                    }
+                    failure_count += 1;
+                    std::thread::sleep(SPACE_RETRY_INTERVAL);
+                }
+                result => return result,
+            }
+        }
     }
 
     fn get_reader_count(&self) -> usize {

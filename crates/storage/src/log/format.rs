@@ -84,7 +84,7 @@ impl SegmentHeader {
         let fields = [sequence, salt, first_sequence, previous_end, previous_position];
         let mut sector = encode_header(MAGIC, &fields).to_vec();
         pad_to_sector::<F>(&mut sector);
-        file.write_at(0, &sector)?;
+        F::retry_while_full(|| file.write_at(0, &sector))?;
         file.sync_data()
     }
 
@@ -119,7 +119,7 @@ impl SegmentHeader {
         output.put_u32_le(crc32c::crc32c(payload));
         checksum.put_u32_le(self.compute_frame_checksum(offset, fields));
         pad_to_sector::<F>(frame);
-        file.write_at(offset, frame)?;
+        F::retry_while_full(|| file.write_at(offset, frame))?;
         file.sync_data()
     }
 

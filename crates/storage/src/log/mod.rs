@@ -141,7 +141,8 @@ impl<F: FileSystem> Log<F> {
 
     /// Makes the appended batches durable, all or none. Without any, it does no I/O.
     ///
-    /// After an error every later sync fails too.
+    /// A write that finds no space waits for it; see [`FileSystem::retry_while_full`]. After an error every later sync
+    /// fails too.
     pub fn sync(&mut self) -> Result<()> {
         if self.is_poisoned {
             return Err(StorageError::Poisoned);

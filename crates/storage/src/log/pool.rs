@@ -67,7 +67,7 @@ pub(super) fn extend_file<F: FileSystem>(file: &mut F::File, end: u64) -> Result
     let zeros = vec![0; F::SECTOR_SIZE];
     let size = min_size.next_multiple_of(convert_sectors::<F>(FILL_SECTOR_COUNT));
     match file.write_at(size - convert_sectors::<F>(1), &zeros) {
-        Err(error) if error.is_disk_full() => file.write_at(end, &zeros),
+        Err(error) if error.is_disk_full() => F::retry_while_full(|| file.write_at(end, &zeros)),
         result => result,
     }?;
     Ok(true)
@@ -114,12 +114,14 @@ impl<F: FileSystem> FilePool<F> {
             None => 0,
         };
         if unfilled_size > lead_size {
-            let mut new = self.take_new_file(log_size)?;
-            let zeros = vec![0; convert_sectors::<F>(FILL_SECTOR_COUNT) as usize];
-            let result = new.handle.write_at(new.filled_size, &zeros);
-            // Zeros only save time later. On a full disk the log uses what space it has.
-            new.filled_size += zeros.len() as u64;
-            self.new_file = Some(new);
+            let result = self.take_new_file(log_size).and_then(|mut new| {
+                let zeros = vec![0; convert_sectors::<F>(FILL_SECTOR_COUNT) as usize];
+                let result = new.handle.write_at(new.filled_size, &zeros);
+                new.filled_size += zeros.len() as u64;
+                self.new_file = Some(new);
+                result
+            });
+            // The file and its zeros only save time later. On a full disk the log uses what space it has.
             return result.or_else(|error| if error.is_disk_full() { Ok(()) } else { Err(error) });
         }
         Ok(())
@@ -132,7 +134,7 @@ impl<F: FileSystem> FilePool<F> {
             let handle = self.file_system.open_file(&format_name(file.number), Caching::Direct)?;
             return Ok((SegmentFile { size, ..file }, handle));
         }
-        let new = self.take_new_file(log_size)?;
+        let new = F::retry_while_full(|| self.take_new_file(log_size))?;
         self.file_system.sync_directory()?;
         Ok((new.file, new.handle))
     }

@@ -82,7 +82,8 @@ impl<F: FileSystem> SyncedPositionFile<F> {
     pub fn write_position(&mut self, position: u64) -> Result<()> {
         let mut sector = encode_header(MAGIC, &[position]).to_vec();
         pad_to_sector::<F>(&mut sector);
-        self.file.write_at((self.next_slot_index * F::SECTOR_SIZE) as u64, &sector)?;
+        let offset = (self.next_slot_index * F::SECTOR_SIZE) as u64;
+        F::retry_while_full(|| self.file.write_at(offset, &sector))?;
         self.next_slot_index ^= 1;
         self.file.sync_data()
     }

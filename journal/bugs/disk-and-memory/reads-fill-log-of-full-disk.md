@@ -1,0 +1,21 @@
+# Reads of several keys filled the log of a full disk
+
+Found by an independent test of the memory and disk bounds, by a model.
+
+**Symptom.** Three nodes had 24 MiB free, and refused puts. Clients read 100 keys at a time, until a majority exited with `No space left on device`.
+
+**Cause.** Such reads are logged, as are the conditions of deletes. On a full disk, the first checkpoint was due at 32 MiB of log, and writes were refused only beyond `max_log_bytes`, whatever was free. Reads were never refused for the log's size.
+
+**Fix.** On a full disk, an eighth of the free space and the log together replaces `max_log_bytes`, down to 1 MiB. Reads of several keys are refused like writes while a voter's checkpoint is too far behind.
+
+**Cost.** With under 256 MiB free, checkpoints are more frequent. Reads of several keys can be refused as `OVERLOADED`.
+
+**What remains.** While a full disk has no room for a snapshot file, nothing is refused for the log's size, because only deletes can make that file fit. The log can then take the rest, and [waits](log-write-without-space.md).
+
+**Tests.** `checkpoints_keep_the_reads_in_the_log_within_the_free_space` and `reads_of_several_keys_are_refused_while_the_checkpoint_of_a_full_disk_is_behind`.
+
+## Record
+
+- Class: B
+- State: Fixed after 0.4.0
+- Test: `checkpoints_keep_the_reads_in_the_log_within_the_free_space`
