@@ -4,9 +4,12 @@ Found by an independent test of the memory and disk bounds, by a model.
 
 **Symptom.** Three nodes had 24 MiB free, and refused puts. Clients read 100 keys at a time, until a majority exited with `No space left on device`.
 
+With 14 MiB free, the repeated attempts to expire 1,000 holds did the same without any client, because their legs were refused below 16 MiB.
+
 **Cause.** Such reads are logged, as are the conditions of deletes. On a full disk, the first checkpoint was due at 32 MiB of log, and writes were refused only beyond `max_log_bytes`, whatever was free. Reads were never refused for the log's size.
 
 **Fix.** On a full disk, an eighth of the free space and the log together replaces `max_log_bytes`, down to 1 MiB. Reads of several keys are refused like writes while a voter's checkpoint is too far behind.
+The log thus needs 8 MiB, so request records are now accepted down to that free space.
 
 **Cost.** With under 256 MiB free, checkpoints are more frequent. Reads of several keys can be refused as `OVERLOADED`.
 

@@ -28,8 +28,8 @@ const CATCH_UP_COST_BYTES: u64 = 4 << 10;
 /// On a full disk, the records may grow by the free space divided by this. Each is in the log, in a snapshot file, and in
 /// the file that replaces that.
 const FREE_BYTES_PER_RECORD_BYTE: u64 = 4;
-/// Below this free space they may not grow at all, because the log's next segment does not fit.
-const MIN_FREE_BYTES_FOR_RECORDS: u64 = LOG_RESERVE_BYTES / 2;
+/// Below this free space they may not grow at all, because the log needs it at its lowest limit.
+const MIN_FREE_BYTES_FOR_RECORDS: u64 = FREE_BYTES_PER_LOG_BYTE * MIN_LOG_LIMIT_BYTES;
 
 /// On a full disk, the log's limit is the space that it can use divided by this. The log reaches three times its limit
 /// before writes are refused, and its files can take twice its size.
@@ -465,7 +465,8 @@ mod tests {
             record_sizes(create_capacity(40), sizes_mib),
             [Full, Full, Exhausted, Full, Full]
         );
-        assert_eq!(record_sizes(create_capacity(15), [(40, 5)]), [Exhausted]);
+        assert_eq!(record_sizes(create_capacity(8), [(40, 5)]), [Full]);
+        assert_eq!(record_sizes(create_capacity(7), [(40, 5)]), [Exhausted]);
     }
 
     #[test]
