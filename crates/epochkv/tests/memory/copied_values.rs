@@ -123,9 +123,12 @@ async fn deadline_changes_of_a_watched_value_stay_within_the_bound() {
     let create_change = |_| {
         let expiry = Some(proto::Expiry { kind: Some(proto::expiry::Kind::TtlMs(3_600_000)) });
         let (key, request_id) = (KEY.into(), create_id(60));
-        Operation::SetExpiry(
-            proto::SetExpiryRequest { key, request_id, expiry, ..Default::default() }.into(),
-        )
+        Operation::SetExpiry(proto::SetExpiryRequest {
+            key,
+            request_id,
+            expiry,
+            ..Default::default()
+        })
     };
     // The changes in a queue execute together, at its drain.
     for first in [create_change(0), create_update(MAX_VALUE_SIZE)] {
