@@ -106,10 +106,13 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A full node answered *expired* from a fingerprint, and the ID executed later](disk-and-memory/full-node-expiry-from-fingerprint.md) | Fixed |
 | B | [A member with a full disk fetched its missing replicas until it exited](disk-and-memory/full-member-fetches-until-exit.md) | Fixed |
 | B | [A member with a full disk never fetched a missing replica, so one reboot stalled the range](disk-and-memory/full-member-stalls-range.md) | Fixed |
+| B | [A node exited when a write of its log found no space](disk-and-memory/log-write-without-space.md) | Fixed after 0.4.0 |
 | B | [A node that returns far behind exceeds its data limit](disk-and-memory/returning-node-exceeds-limit.md) | Open at 0.3.0 |
 | B | [A node with a full disk accepted moving replicas](disk-and-memory/moves-fill-full-disk.md) | Fixed |
 | B | [A repair or a drain waited for a full disk, although another node had room](disk-and-memory/full-disk-blocks-repair.md) | Fixed |
+| B | [Changes of a watched value's deadline exceeded the memory bound](disk-and-memory/watch-copies-value-per-deadline-change.md) | Fixed after 0.4.0 |
 | B | [Deletes on full disks stopped a majority](disk-and-memory/deletes-exhaust-full-disk.md) | Fixed after 0.4.0 |
+| B | [Reads of several keys filled the log of a full disk](disk-and-memory/reads-fill-log-of-full-disk.md) | Fixed after 0.4.0 |
 | B | [Retries of removed IDs exhausted a full node's reserve permanently](disk-and-memory/retries-exhausted-reserve.md) | Fixed |
 | B | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](disk-and-memory/snapshots-without-disk-space.md) | Partly fixed at 0.3.0 |
 | B | [Splits kept a second copy of all data on disk](disk-and-memory/splits-exhaust-disk.md) | Fixed |
@@ -473,6 +476,8 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [One stalled transaction blocked most active keys of a healthy range](transactions/stall-spreads-to-unrelated-keys.md) | Fixed after 0.4.0 |
 | B | [Small transactions that read a new large value bypassed every memory limit](transactions/undrained-value-bypasses-memory-limits.md) | Fixed after 0.4.0 |
 | B | [The resolve of a transaction ignored the limit on result values](transactions/resolve-exceeds-result-limit.md) | Fixed after 0.4.0 |
+| B | [The retry of a pipeline with large stored results never executed on a busy key](transactions/pipeline-retry-exceeds-max-reservation.md) | Fixed after 0.4.0 |
+| B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Open |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
 | C | [Two releases with one request ID collide on a shared counter](transactions/release-id-collides-on-leg.md) | Open |
 
