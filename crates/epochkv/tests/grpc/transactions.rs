@@ -174,13 +174,14 @@ async fn two_holds_on_one_counter_are_released_with_one_request_id() {
     let cluster = crate::common::start_cluster(1).await;
     let client = crate::common::connect_client(&cluster, None).await;
     client.put("leg", "10").await.unwrap();
-    let mut statuses = Vec::new();
+    let ttl = std::time::Duration::from_secs(600);
     for key in ["hold/a", "hold/b"] {
-        let ttl = std::time::Duration::from_secs(600);
         client.create_hold(key, key, [("leg", 1)], ttl).await.unwrap();
-        statuses
-            .push(client.release_hold(key, key).with_request_id("cancel").await.unwrap().status);
     }
-    assert_eq!(statuses[0], WriteStatus::Applied);
-    assert_eq!(statuses[1], WriteStatus::Applied, "the ID collides on the counter");
+    let release = |key: &'static str| client.release_hold(key, key).with_request_id("cancel");
+    assert_eq!(release("hold/a").await.unwrap().status, WriteStatus::Applied);
+    let result = release("hold/b").await;
+    let is_mismatch = matches!(result, Err(epochkv_client::Error::IdMismatch { .. }));
+    assert!(!is_mismatch, "the ID collides on the counter");
+    assert_eq!(result.unwrap().status, WriteStatus::Applied);
 }

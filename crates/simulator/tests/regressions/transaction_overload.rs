@@ -7,7 +7,7 @@ use epochkv_kv::{
     Command, HoldAction, HoldLeg, HoldRequest, Operation, Transaction, TransactionOperation,
 };
 use epochkv_node::Request;
-use epochkv_simulator::{Action, CpuCosts, RunReport, Scenario};
+use epochkv_simulator::{Action, CpuCosts, NodeFault, RunReport, Scenario};
 
 use super::scripts::*;
 
@@ -147,4 +147,43 @@ fn holds_that_expire_under_overload_return_their_units_once() {
     let bookings = send_bookings(EXPIRY_MS - 1_000..EXPIRY_MS + 4_000, 3 * CAPACITY_PER_S);
     let report = run_mass_expiry(bookings, EXPIRY_MS + 12_000);
     assert_ne!(report.load_counters.get_count("transaction_shed"), 0);
+}
+
+/// Panics with "bookings have failed" unless each request of `bookings` has a result in `report`.
+fn assert_all_have_results(report: &RunReport, bookings: &Script) {
+    let failure_count = bookings.len() - list_latencies_ms(report, 0..u64::MAX).len();
+    assert_eq!(failure_count, 0, "bookings have failed");
+}
+
+/// An expected failure: the origins take a short stall for overload.
+#[test]
+#[should_panic(expected = "bookings have failed")]
+fn bookings_wait_for_a_majority_that_is_cut_off_briefly() {
+    let bookings = send_bookings(LOAD_START_MS..10_000, CAPACITY_PER_S * 30 / 100);
+    let cut = inject_fault(6_000, &[6, 7, 8], NodeFault::Isolation, 1_400);
+    assert_all_have_results(&run_load(&[bookings.clone(), cut]), &bookings);
+}
+
+/// An expected failure: the origins' windows open too slowly.
+#[test]
+#[should_panic(expected = "bookings have failed")]
+fn sudden_rise_to_nine_tenths_of_the_capacity_is_not_refused() {
+    let bookings = [
+        send_bookings(LOAD_START_MS..5_000, CAPACITY_PER_S / 10),
+        send_bookings(5_000..8_000, CAPACITY_PER_S * 9 / 10),
+    ]
+    .concat();
+    assert_all_have_results(&run_load(std::slice::from_ref(&bookings)), &bookings);
+}
+
+/// An expected failure: dependency order ignores the stamps of attempts, so keys reject parts again and again.
+#[test]
+#[should_panic(expected = "bookings have failed")]
+fn bookings_on_common_keys_do_not_starve_in_dependency_order() {
+    let bookings = send_bookings(LOAD_START_MS..9_000, 300);
+    let scenario = Scenario {
+        has_follow_up_reads: false,
+        ..create_idle_scenario(PinnedProtocol::Dependency, std::slice::from_ref(&bookings))
+    };
+    assert_all_have_results(&run_passing_scenario(scenario.with_delmora_regions(2)), &bookings);
 }
