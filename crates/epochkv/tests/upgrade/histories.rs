@@ -2,9 +2,12 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
+use epochkv_client::WatchTarget;
 use epochkv_consensus::NodeId;
 
+use crate::common::{TIMEOUT, connect_client};
 use crate::releases::Release::{Current, V0_4_0};
 use crate::releases::wait_for_rise;
 use crate::scenario::TestCluster;
@@ -39,4 +42,45 @@ async fn salvage_refuses_directories_of_versions_5_and_6_without_a_stated_name()
         && String::from_utf8_lossy(&output.stderr).contains("one may be of a copy");
     assert!(is_refused, "{output:?}");
     Current.run_line(&cluster, &format!("{line} --renamed-from production")).await;
+}
+
+/// Starts the stopped nodes with release 0.4.0, and upgrades one at a time.
+async fn start_and_upgrade(cluster: &TestCluster) {
+    let nodes = cluster.list_nodes();
+    V0_4_0.start_nodes(cluster, &nodes).await;
+    for &node in &nodes {
+        Current.install_on_node(cluster, node).await;
+    }
+    wait_for_rise(cluster, &nodes).await;
+}
+
+/// An expected failure: both histories restart at version 5, which lists no restart, so the cursor names none.
+#[tokio::test]
+#[should_panic(expected = "the cursor is accepted")]
+async fn cursor_expires_at_a_return_to_disk_snapshots_from_before_the_upgrade() {
+    let cluster = V0_4_0.start_cluster(3, &[]).await;
+    let (nodes, layout) = (cluster.list_nodes(), cluster.get_layout());
+    let paths = Vec::from_iter(nodes.iter().map(|&node| {
+        (layout.get_data_directory(node), layout.get_directory().join(format!("snapshot-{node}")))
+    }));
+    cluster.terminate_nodes(&nodes).await.unwrap();
+    paths.iter().for_each(|(directory, snapshot)| copy_directory(directory, snapshot));
+    start_and_upgrade(&cluster).await;
+    let (client, target) =
+        (connect_client(&cluster, None).await, WatchTarget::Prefix("key".into()));
+    client.put("key", "discarded").await.unwrap();
+    let cursor = client.watch(target.clone(), None).receive_update().await.unwrap().cursor;
+
+    cluster.wipe_nodes(&nodes).await.unwrap();
+    cluster.remove_markers().await.unwrap();
+    paths.iter().for_each(|(directory, snapshot)| copy_directory(snapshot, directory));
+    start_and_upgrade(&cluster).await;
+    // The cursor is refused anyway until the horizon has passed its position.
+    let (client, started_at) = (connect_client(&cluster, None).await, Instant::now());
+    while started_at.elapsed() < TIMEOUT {
+        client.put("key", "kept").await.unwrap();
+        let update = client.watch(target.clone(), Some(cursor.clone())).receive_update().await;
+        assert!(update.is_err(), "the cursor is accepted");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
 }
