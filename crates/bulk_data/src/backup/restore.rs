@@ -11,7 +11,7 @@ use super::reader::Backup;
 use super::target::{Target, check_cluster_version};
 use super::verification::{create_conflict_error, verify_restore};
 use super::{BackupGaps, BackupSummary};
-use crate::load::{KeySample, LoadObserver, connect_load_clients, split_ranges, write_commands};
+use crate::load::{KeySample, LoadClients, LoadObserver, split_ranges, write_commands};
 use crate::{Error, MAX_DECODED_RANGE_COUNT, ProgressReporter, Result};
 
 /// The operator's decisions about the [`BackupGaps`] of a backup.
@@ -133,7 +133,7 @@ pub async fn restore_backup(
             is_fingerprint_item(item) == selects_fingerprints && !is_expired(item, horizon_ms)
         })
     };
-    let clients = connect_load_clients(admin).await?;
+    let clients = LoadClients::connect_for_restore(admin).await?;
     // A fingerprint replaces no record, so nothing would show a retry that has executed between its key and it.
     let has_fingerprints = fingerprint_item_count > 0;
     if has_fingerprints {

@@ -18,7 +18,7 @@ use super::checkpoint::{Checkpoint, ImportPosition, StartedBlock};
 use super::restarts::RestartDetector;
 use super::{ImportOptions, ImportSummary};
 use crate::format::Record;
-use crate::load::{LoadObserver, write_commands};
+use crate::load::{LoadClients, LoadObserver, write_commands};
 use crate::receipts::Receipts;
 use crate::{Error, ProgressReporter, Result};
 
@@ -67,7 +67,7 @@ struct UncertainRecords {
 }
 
 pub(super) struct BlockWriter<'a> {
-    pub load_clients: Vec<Client>,
+    pub load_clients: LoadClients,
     pub admin: &'a AdminClient,
     pub client: Client,
     pub options: &'a ImportOptions,

@@ -22,7 +22,7 @@ use self::checkpoint::{Checkpoint, ImportIdentity};
 use self::restored_cluster::find_inherited_import;
 use self::source::CheckedFile;
 pub use self::source::{ImportSource, check_import};
-use crate::load::{connect_bulk_client, connect_load_clients, split_ranges};
+use crate::load::{LoadClients, connect_bulk_client, split_ranges};
 use crate::{Error, ProgressReporter, Result};
 
 /// How to write the records.
@@ -113,7 +113,7 @@ pub async fn import_records(
         .take(position.finished_count as usize)
         .try_for_each(|record| record.map(drop))?;
     let mut writer = BlockWriter {
-        load_clients: connect_load_clients(admin).await?,
+        load_clients: LoadClients::connect_for_import(admin).await?,
         admin,
         client,
         options,

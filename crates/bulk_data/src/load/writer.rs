@@ -14,10 +14,11 @@ use epochkv_client::{
 };
 use futures::future::try_join_all;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
-use super::connect_bulk_client;
 use super::outcome::LoadOutcome;
-use crate::Result;
+use super::{connect_client, get_bulk_timeout};
+use crate::{Error, Result};
 
 /// Each client routes and encodes on one task, so several use several threads.
 const CLIENT_COUNT: usize = 3;
@@ -80,15 +81,43 @@ struct Window {
     written_count: u64,
 }
 
-/// Connects the clients for all calls of [`write_commands`]. They learn the other nodes, so they outlast their endpoints.
-pub(crate) async fn connect_load_clients(admin: &AdminClient) -> Result<Vec<Client>> {
-    try_join_all((0..CLIENT_COUNT).map(|_| connect_bulk_client(admin))).await
+/// The clients for all calls of [`write_commands`]. They learn the other nodes, so they outlast their endpoints.
+pub(crate) struct LoadClients {
+    clients: Vec<Client>,
+    /// The longest time in which no command in flight may finish.
+    stall_timeout: Duration,
+}
+
+impl LoadClients {
+    /// Gives each command a timeout, within which its request ID is remembered.
+    pub async fn connect_for_import(admin: &AdminClient) -> Result<Self> {
+        let clients = connect_clients(admin, get_bulk_timeout(admin)).await?;
+        Ok(Self { clients, stall_timeout: Duration::MAX })
+    }
+
+    /// A record of a backup is idempotent, so it may wait behind a link that has slowed down while others finish.
+    pub async fn connect_for_restore(admin: &AdminClient) -> Result<Self> {
+        let clients = connect_clients(admin, Duration::MAX).await?;
+        Ok(Self { clients, stall_timeout: get_bulk_timeout(admin) })
+    }
+}
+
+async fn connect_clients(admin: &AdminClient, timeout: Duration) -> Result<Vec<Client>> {
+    try_join_all((0..CLIENT_COUNT).map(|_| connect_client(admin, timeout))).await
+}
+
+/// The commands in flight may still execute.
+fn create_stall_error(stall_timeout: Duration) -> Error {
+    let message =
+        format!("no record had a result within timeout {stall_timeout:?}; check `cluster status`");
+    let error = epochkv_client::Error::Unknown { request_id: Default::default(), message };
+    Error::Incomplete(Box::new(error.into()))
 }
 
 /// Writes `commands` in any order, at most `max_rate` per second, and stops at the first error.
 /// That error is [`crate::Error::Incomplete`] if any command may have executed.
 pub(crate) async fn write_commands(
-    clients: &[Client],
+    &LoadClients { ref clients, stall_timeout }: &LoadClients,
     commands: impl Iterator<Item = Result<Command>> + Send + 'static,
     max_rate: Option<NonZeroU64>,
     observer: &mut impl LoadObserver,
@@ -125,7 +154,10 @@ pub(crate) async fn write_commands(
                 Some(Err(error)) => outcome.record_error(error),
                 None => has_more_blocks = false,
             },
-            _ = receiver.recv_many(&mut completions, MAX_WINDOW) => {
+            result = timeout(stall_timeout, receiver.recv_many(&mut completions, MAX_WINDOW)) => {
+                if result.is_err() && window.in_flight_count > 0 {
+                    return Err(create_stall_error(stall_timeout));
+                }
                 for completion in completions.drain(..) {
                     outcome.record_result(window.finish_command(completion), observer);
                 }
@@ -138,7 +170,8 @@ pub(crate) async fn write_commands(
     }
     // A failed load had no effect only if the commands in flight are refused too.
     while !outcome.may_have_effect() && window.in_flight_count > 0 {
-        receiver.recv_many(&mut completions, MAX_WINDOW).await;
+        let result = timeout(stall_timeout, receiver.recv_many(&mut completions, MAX_WINDOW)).await;
+        result.map_err(|_| create_stall_error(stall_timeout))?;
         for completion in completions.drain(..) {
             outcome.record_result(window.finish_command(completion), observer);
         }

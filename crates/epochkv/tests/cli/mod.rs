@@ -16,6 +16,7 @@ mod proxy;
 mod range;
 mod runner;
 mod salvage;
+mod slow_link;
 mod snapshots;
 mod transactions;
 mod watch;
