@@ -31,6 +31,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`restore` exited with 0 without a key](backups/restore-omits-keys.md) | Fixed |
 | B | [A backup failed at its end if its only endpoint had died](backups/backup-endpoint-dies.md) | Fixed |
 | B | [A removed ID got `TRYAGAIN` after the restore of a salvage](backups/restore-returned-before-cutoff.md) | Partly fixed at 0.3.0 |
+| B | [A restore fails on a link that slows down](backups/restore-fails-when-link-slows.md) | Partly fixed |
 | B | [A restore filled one copyset of a cluster that had room](backups/restore-fills-one-copyset.md) | Partly fixed at 0.3.0 |
 | B | [A restore over a slow link fails, and uses up its target](backups/restore-fails-on-slow-link.md) | Fixed |
 | B | [At a round trip of 400 ms, a backup in dependency order failed](backups/backup-fails-in-dependency-order.md) | Fixed |
@@ -344,6 +345,7 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | A | [A confirmed copy and its original were both trusted](rollbacks/moved-directory-confirmed.md) | Partly fixed at 0.3.0 |
 | A | [A cursor from a discarded history resumes without an error](rollbacks/cursor-of-discarded-history.md) | Fixed |
+| A | [A cursor of version 6 outlives a return to disk snapshots from before the upgrade](rollbacks/cursor-outlives-snapshots-of-version-5.md) | Open |
 | A | [A link reset erased the evidence of a rollback](rollbacks/rollback-report-sent-once.md) | Fixed |
 | A | [A long history of restarts hid a foreign boot](rollbacks/foreign-boot-after-many-restarts.md) | Fixed |
 | A | [A node overwrote the snapshots of a volume that was mounted after its start](rollbacks/late-mount.md) | Fixed |
