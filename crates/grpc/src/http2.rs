@@ -4,10 +4,12 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use epochkv_frontend::Placement;
+use epochkv_runtime::ClientMemory;
 use h2::server::{Builder, SendResponse};
 use h2::{Ping, PingPong, Reason, SendStream};
 use http_body_util::BodyExt;
@@ -35,6 +37,11 @@ const MAX_SEND_BUFFER_SIZE: usize = 400 << 10;
 /// The most calls that a client has cancelled before their acceptance. It exceeds the count that fits into the input
 /// between two yields of the socket, which bounds them already.
 const MAX_UNACCEPTED_RESET_COUNT: usize = 8 * MAX_CALLS_PER_CONNECTION as usize;
+
+/// An extension of a response that its client can resume. The stream is reset if the client stops reading it while this
+/// account lacks room, because the other streams of the connection would otherwise wait forever.
+#[derive(Clone)]
+pub struct ResetOnStall(pub ClientMemory);
 
 /// Why a connection has ended early.
 #[derive(Debug, thiserror::Error)]
@@ -124,19 +131,19 @@ async fn send_response(
     mut responder: SendResponse<Bytes>,
     deadline: CallDeadline,
 ) -> Result<(), h2::Error> {
-    let (head, body) = tokio::select! {
+    let (mut head, body) = tokio::select! {
         biased;
         response = deadline.run_future(response) => {
             response.unwrap_or_else(|| create_deadline_status().into_http()).into_parts()
         }
         reason = poll_fn(|context| responder.poll_reset(context)) => return Err(reason?.into()),
     };
-    let is_empty = body.is_end_stream();
+    let (is_empty, reset_on_stall) = (body.is_end_stream(), head.extensions.remove());
     let mut stream = responder.send_response(http::Response::from_parts(head, ()), is_empty)?;
     if is_empty {
         return Ok(());
     }
-    if let Some(result) = deadline.run_future(send_body(body, &mut stream)).await {
+    if let Some(result) = deadline.run_future(send_body(body, &mut stream, reset_on_stall)).await {
         return result;
     }
     let mut trailers = http::HeaderMap::new();
@@ -144,7 +151,11 @@ async fn send_response(
     stream.send_trailers(trailers)
 }
 
-async fn send_body(mut body: Body, stream: &mut SendStream<Bytes>) -> Result<(), h2::Error> {
+async fn send_body(
+    mut body: Body,
+    stream: &mut SendStream<Bytes>,
+    reset_on_stall: Option<ResetOnStall>,
+) -> Result<(), h2::Error> {
     loop {
         let frame = tokio::select! {
             biased;
@@ -157,18 +168,59 @@ async fn send_body(mut body: Body, stream: &mut SendStream<Bytes>) -> Result<(),
             return Err(Reason::INTERNAL_ERROR.into());
         };
         match frame.into_data() {
-            Ok(data) => {
-                wait_for_capacity(stream).await?;
-                stream.send_data(data, false)?;
-            }
+            Ok(data) => match &reset_on_stall {
+                Some(ResetOnStall(memory)) => send_within_window(data, stream, memory).await?,
+                None => {
+                    wait_for_capacity(stream, 1).await?;
+                    stream.send_data(data, false)?;
+                }
+            },
             Err(frame) => return stream.send_trailers(frame.into_trailers().unwrap_or_default()),
         }
     }
 }
 
-/// Waits until the client's window and the send buffer have room for one byte. h2 buffers the rest of a frame.
-async fn wait_for_capacity(stream: &mut SendStream<Bytes>) -> Result<(), h2::Error> {
-    stream.reserve_capacity(1);
+/// A slice of a frame. It holds `_reference` until the socket has taken it.
+struct BufferedSlice {
+    data: Bytes,
+    _reference: Arc<()>,
+}
+
+impl AsRef<[u8]> for BufferedSlice {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
+}
+
+/// Sends `data` in slices that fit the client's window, and implements [`ResetOnStall`].
+///
+/// A slice that waits for the socket indicates a slow link, and no stalled stream.
+async fn send_within_window(
+    mut data: Bytes,
+    stream: &mut SendStream<Bytes>,
+    memory: &ClientMemory,
+) -> Result<(), h2::Error> {
+    let reference = Arc::new(());
+    while !data.is_empty() {
+        tokio::select! {
+            biased;
+            result = wait_for_capacity(stream, data.len()) => result?,
+            () = memory.wait_for_stalled_stream(|| Arc::strong_count(&reference) == 1) => {
+                // gRPC clients report this code as `UNAVAILABLE`.
+                stream.send_reset(Reason::REFUSED_STREAM);
+                return Err(Reason::REFUSED_STREAM.into());
+            }
+        }
+        let data = data.split_to(stream.capacity().min(data.len()));
+        let slice = BufferedSlice { data, _reference: reference.clone() };
+        stream.send_data(Bytes::from_owner(slice), false)?;
+    }
+    Ok(())
+}
+
+/// Requests `size` bytes of the client's window and of the send buffer, and waits for the first. h2 buffers any excess.
+async fn wait_for_capacity(stream: &mut SendStream<Bytes>, size: usize) -> Result<(), h2::Error> {
+    stream.reserve_capacity(size);
     while stream.capacity() == 0 {
         poll_fn(|context| stream.poll_capacity(context)).await.ok_or(Reason::CANCEL)??;
     }

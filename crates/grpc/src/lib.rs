@@ -176,6 +176,9 @@ async fn serve_call(
     protocol_checks::mark_unreached_call(response.headers_mut());
     // A watch that has started counts in a budget of its own.
     let (client, call) = (call.client.clone(), (!is_watch).then_some(call));
+    if is_watch {
+        response.extensions_mut().insert(http2::ResetOnStall(client.clone()));
+    }
     let charge_frame = move |frame| {
         match &call {
             // Between its responses it waits for the node, which is no stall of the client.

@@ -14,6 +14,7 @@ use epochkv_node::{WatchError, WatchUpdate};
 use epochkv_runtime::{Awaited, CORE_TIMEOUT, Charge, ClientMemory, NodeWatch};
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use tokio::time::Instant;
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Status};
 
@@ -25,6 +26,9 @@ pub const WATCH_PATH: &str = "/epochkv.v1.KeyValue/Watch";
 const WATCH_BUDGET_FACTOR: usize = 5;
 /// The size of the changes that a poll takes without a reservation. An idle watch thus holds no client buffers.
 const UNRESERVED_UPDATE_BYTES: usize = 2 << 10;
+/// A watch that has not caught up leaves room for the connection's unsent bytes divided by this. Its scan can wait without
+/// a loss, whereas the changes of the other watches accumulate.
+const CATCH_UP_HEADROOM_DIVISOR: usize = 4;
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub type WatchStream = BoxStream<'static, Result<WatchResponse, Status>>;
@@ -39,6 +43,7 @@ struct WatchCall {
     next_update_bytes: usize,
     /// The cursor of the last update.
     cursor: Option<bytes::Bytes>,
+    is_caught_up: bool,
     _overhead: Reservation,
 }
 
@@ -82,6 +87,7 @@ pub async fn start_watch(
         memory,
         next_update_bytes: 0,
         cursor: None,
+        is_caught_up: false,
         _overhead: overhead,
     };
     let responses = futures::stream::try_unfold(call, async |mut call| {
@@ -94,10 +100,18 @@ impl WatchCall {
     async fn wait_for_response(&mut self) -> Result<WatchResponse, Refusal> {
         // The other clients share this thread.
         tokio::task::yield_now().await;
+        let heartbeat_at = Instant::now() + epochkv_node::WATCH_HEARTBEAT_INTERVAL;
         loop {
             self.gate.check_serving()?;
             // The charge of the response's frame replaces this one.
             let Some(_reservation) = self.reserve_room() else {
+                if Instant::now() + ROOM_CHECK_INTERVAL >= heartbeat_at
+                    && let Some(cursor) = &self.cursor
+                {
+                    let (cursor, is_caught_up) =
+                        (URL_SAFE_NO_PAD.encode(cursor), self.is_caught_up);
+                    return Ok(WatchResponse { cursor, events: Vec::new(), is_caught_up });
+                }
                 tokio::time::sleep(ROOM_CHECK_INTERVAL).await;
                 continue;
             };
@@ -110,7 +124,8 @@ impl WatchCall {
             let update = result.map_err(|_| Refusal::from_stall())?.map_err(convert_error)?;
             // A token can be revoked, or lose a prefix, during the call.
             self.gate.authenticate(&self.metadata)?.require_interval(&self.keys)?;
-            self.next_update_bytes = update.next_update_bytes;
+            (self.next_update_bytes, self.is_caught_up) =
+                (update.next_update_bytes, update.is_caught_up);
             let has_new_cursor =
                 std::mem::replace(&mut self.cursor, update.cursor.clone()) != update.cursor;
             // An update that only announces the next one needs no response.
@@ -122,11 +137,19 @@ impl WatchCall {
         }
     }
 
-    /// Charges the next update, if there is room. A refusal makes the node close the connections that have stalled.
+    /// Charges the next update, if there is room. A refusal ends the stalled watches of this connection, or other
+    /// stalled connections.
     fn reserve_room(&self) -> Option<Charge> {
         let size = self.next_update_bytes.saturating_sub(UNRESERVED_UPDATE_BYTES);
         let size = compute_response_charge(size, &self.memory);
-        self.memory.request_room(size).then(|| self.memory.create_charge(size, Awaited::Node))
+        let headroom_bytes = if self.is_caught_up || size == 0 {
+            0
+        } else {
+            self.memory.get_transfer_bytes() / CATCH_UP_HEADROOM_DIVISOR
+        };
+        self.memory
+            .request_room(size + headroom_bytes)
+            .then(|| self.memory.create_charge(size, Awaited::Node))
     }
 }
 

@@ -96,6 +96,7 @@ impl MemoryBudget {
             address_bytes,
             transfer_bytes,
             transferred_bytes,
+            refusal_count: AtomicUsize::new(0),
             eviction,
         }))
     }
@@ -126,6 +127,7 @@ struct Account {
     /// The part of `held_bytes` that waits for the client, and the total that has ever left that part.
     transfer_bytes: AtomicUsize,
     transferred_bytes: AtomicUsize,
+    refusal_count: AtomicUsize,
     eviction: CancellationToken,
 }
 
@@ -211,8 +213,25 @@ impl ClientMemory {
 
     /// Notes that something was refused for lack of room.
     pub fn record_refusal(&self) {
+        self.0.refusal_count.fetch_add(1, Relaxed);
         if self.0.held_bytes.load(Relaxed) <= self.get_budget_bytes() / 16 {
             self.0.pool.starvation_count.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Ends once `is_stalled` has held at consecutive checks, for as long as a connection may stall, and this connection has
+    /// been refused something since the previous check.
+    pub async fn wait_for_stalled_stream(&self, is_stalled: impl Fn() -> bool) {
+        let mut check_count = 0;
+        loop {
+            let refusal_count = self.0.refusal_count.load(Relaxed);
+            tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+            check_count = if is_stalled() { check_count + 1 } else { 0 };
+            if check_count >= STALL_CHECK_COUNT
+                && self.0.refusal_count.load(Relaxed) != refusal_count
+            {
+                return;
+            }
         }
     }
 

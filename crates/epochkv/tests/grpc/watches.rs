@@ -243,6 +243,40 @@ async fn reading_watcher_keeps_its_call_while_stalled_ones_fill_the_client_buffe
 }
 
 #[tokio::test]
+async fn reading_watcher_keeps_its_call_while_stalled_ones_fill_its_connection() {
+    let (cluster, client) = start_small_node().await;
+    let address = &cluster.load_cluster_file().unwrap().nodes[0].grpc;
+    let endpoint = Channel::from_shared(format!("http://{address}")).unwrap();
+    let endpoint =
+        endpoint.initial_stream_window_size(65_535).initial_connection_window_size(1 << 30);
+    let stub = KeyValueClient::new(endpoint.connect().await.unwrap());
+    let start_watch = async |key: &'static str| {
+        let request = WatchRequest { target: Some(Target::Key(key.into())), cursor: String::new() };
+        let mut call = stub.clone().watch(request).await.unwrap().into_inner();
+        read_until_equal(&mut call, &mut Versions::new(), &Versions::new()).await;
+        call
+    };
+    let mut reading_call = start_watch("read").await;
+    let mut stalled_calls = futures::future::join_all((0..80).map(|_| start_watch("unread"))).await;
+    client.put("unread", vec![b'v'; 500_000]).await.unwrap();
+    // This value exceeds the room that the stalled calls leave.
+    let put_and_read = async |call: &mut Streaming<WatchResponse>| {
+        let version = client.put("read", vec![b'v'; 900_000]).await.unwrap().version;
+        let expected = Versions::from([("read".into(), version)]);
+        read_until_equal(call, &mut Versions::new(), &expected).await;
+    };
+    for _ in 0..20 {
+        put_and_read(&mut reading_call).await;
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    for call in &mut stalled_calls {
+        if let Err(status) = call.message().await {
+            assert_eq!(status.code(), tonic::Code::Unavailable, "{status}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn idle_watches_take_no_client_buffers() {
     let (cluster, client) = start_small_node().await;
     // Their overhead exceeds the budget of the client buffers.
