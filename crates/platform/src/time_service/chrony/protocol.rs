@@ -43,6 +43,8 @@ pub(super) struct Tracking {
     pub reference_time: [u32; 3],
     /// `None` without a source, and on the day of a leap second.
     pub error_us: Option<u64>,
+    /// The part of `error_us` that is the error of chronyd's own time. The rest is a correction that the wall clock still lacks.
+    pub estimate_error_us: u64,
 }
 
 impl Tracking {
@@ -50,11 +52,13 @@ impl Tracking {
         let (reference_id, leap_status) = (reply.get_word(28), reply.get_word(52) as u16);
         let [offset_us, root_delay_us, root_dispersion_us] =
             [68, 92, 96].map(|offset| reply.get_magnitude_us(offset));
-        let error_us = (offset_us + root_dispersion_us + root_delay_us / 2.0).ceil() as u64;
+        let estimate_error_us = root_dispersion_us + root_delay_us / 2.0;
+        let error_us = (offset_us + estimate_error_us).ceil() as u64;
         let is_synchronized = leap_status == 0 && reference_id != LOCAL_REFERENCE_ID;
         Self {
             reference_time: [56, 60, 64].map(|offset| reply.get_word(offset)),
             error_us: is_synchronized.then_some(error_us),
+            estimate_error_us: estimate_error_us.ceil() as u64,
         }
     }
 }
@@ -123,6 +127,7 @@ mod tests {
             reply.0[offset..offset + 4].copy_from_slice(&word.to_be_bytes());
         }
         assert_eq!(Tracking::decode(&reply).error_us, Some(3_907));
+        assert_eq!(Tracking::decode(&reply).estimate_error_us, 2_930);
         reply.0[55] = 1;
         assert_eq!(Tracking::decode(&reply).error_us, None);
     }

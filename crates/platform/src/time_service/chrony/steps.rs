@@ -52,10 +52,13 @@ impl StepDetector {
     ) -> Result<u64, ReadFallback> {
         let error_us = tracking.error_us.ok_or(ReadFallback::Unsynchronized)?;
         let may_precede = |age_us: u64, time_us: u64| requested_at_us < time_us + age_us;
-        // The second condition also finds a step from before the start of this process.
+        // This also finds a step from before the start of this process. chronyd measures against its own time, so its outstanding
+        // correction explains no part of a measurement.
+        if sources.iter().any(|source| source.min_error_us > tracking.estimate_error_us) {
+            self.stepped_at_us = self.stepped_at_us.max(Some(requested_at_us));
+        }
         let has_step = sources.iter().any(|source| {
             self.stepped_at_us.is_some_and(|time_us| may_precede(source.oldest_age_us, time_us))
-                || source.min_error_us > error_us
         });
         // chronyd can drop measurements without an update of its estimate, so the first report after that is rejected too.
         if std::mem::replace(&mut self.had_step, has_step) || has_step {
@@ -78,6 +81,7 @@ mod tests {
 
     const SECOND_US: u64 = 1_000_000;
     const ERROR_US: u64 = 7;
+    const ESTIMATE_ERROR_US: u64 = 1;
 
     fn create_offset(min_us: i64) -> WallOffset {
         WallOffset { min_us, max_us: min_us + 2 }
@@ -94,9 +98,38 @@ mod tests {
         (time_s, offset_us): (u64, i64),
         sources: &[SourceHistory],
     ) -> Result<u64, ReadFallback> {
-        let tracking = Tracking { reference_time: [0, time_s as u32, 0], error_us: Some(ERROR_US) };
         detector.record_offset(create_offset(offset_us), time_s * SECOND_US);
-        detector.check_report(tracking, sources, time_s * SECOND_US)
+        detector.check_report(create_tracking(time_s), sources, time_s * SECOND_US)
+    }
+
+    fn create_tracking(reference_time_s: u64) -> Tracking {
+        Tracking {
+            reference_time: [0, reference_time_s as u32, 0],
+            error_us: Some(ERROR_US),
+            estimate_error_us: ESTIMATE_ERROR_US,
+        }
+    }
+
+    #[test]
+    fn estimate_from_before_the_drop_of_earlier_measurements_stays_rejected() {
+        let (mut detector, sources) =
+            (StepDetector::new(create_offset(0), 0), [create_source(1, 10)]);
+        assert_eq!(check_update(&mut detector, (100, 50), &sources), Err(ClockStep));
+        assert_eq!(check_update(&mut detector, (120, 50), &sources), Err(ClockStep));
+        let repeated = detector.check_report(create_tracking(120), &sources, 125 * SECOND_US);
+        assert_eq!(repeated, Err(ClockStep));
+        assert_eq!(check_update(&mut detector, (130, 50), &sources), Ok(ERROR_US));
+    }
+
+    #[test]
+    fn measurement_within_the_outstanding_correction_counts_as_a_step() {
+        let mut detector = StepDetector::new(create_offset(0), 100 * SECOND_US);
+        let outlier = SourceHistory { min_error_us: ERROR_US - 1, ..create_source(1, 60) };
+        assert_eq!(check_update(&mut detector, (110, 0), &[outlier]), Err(ClockStep));
+        // The later measurements agree with an estimate that still uses those from before the step.
+        let results = [120, 130, 180, 190]
+            .map(|time_s| check_update(&mut detector, (time_s, 0), &[create_source(1, 60)]));
+        assert_eq!(results, [Err(ClockStep), Err(ClockStep), Err(ClockStep), Ok(ERROR_US)]);
     }
 
     #[test]
