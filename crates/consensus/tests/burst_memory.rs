@@ -45,10 +45,13 @@ fn answered_reads_leave_no_allocation() {
     host.events = Vec::new();
 
     let idle_bytes = ALLOCATED_BYTES.get();
-    (0..READ_COUNT as u64)
-        .for_each(|number| replica.start_read(number, Some(number), 0, false, &mut host));
-    replica.poll(&mut host);
-    assert_eq!(std::mem::take(&mut host.events).len(), READ_COUNT);
-    let retained_bytes = ALLOCATED_BYTES.get() - idle_bytes;
-    assert!(retained_bytes < 8 << 10, "retained_bytes {retained_bytes}");
+    for may_use_clocks in [false, true] {
+        (0..READ_COUNT as u64).for_each(|number| {
+            replica.start_read(number, Some(number), 0, may_use_clocks, &mut host)
+        });
+        replica.poll(&mut host);
+        assert_eq!(std::mem::take(&mut host.events).len(), READ_COUNT);
+        let retained_bytes = ALLOCATED_BYTES.get() - idle_bytes;
+        assert!(retained_bytes < 8 << 10, "retained_bytes {retained_bytes}");
+    }
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
 
+use epochkv_client::RefusalReason;
 use epochkv_kv::{Operation, RestoredRecord};
 use epochkv_local_cluster::ClusterOptions;
 use serde_json::Value;
@@ -195,8 +196,9 @@ async fn range_that_has_purged_a_deletion_is_copied_in_full() {
             let tombstone = RestoredRecord::Key { value: None, version: 10 * key_count };
             client.write(key, Operation::Restore(Box::new(tombstone))).into_future()
         });
-        // The node refuses them while it is full.
-        futures::future::join_all(writes).await;
+        for error in futures::future::join_all(writes).await.into_iter().filter_map(Result::err) {
+            assert_eq!(error.get_refusal_reason(), Some(RefusalReason::Full), "{error}");
+        }
         client.get("absent").await.unwrap().version > 0
     })
     .await;

@@ -274,7 +274,7 @@ fn region_that_conflicts_with_only_one_peer_causes_no_stale_read() {
     let has_conflict =
         |status: &NodeStatus| find_fallback(status) == Some(ReadFallback::ClockConflict);
     for error_us in [70_000, -70_000] {
-        assert_passes(create_wrong_region_scenario(
+        let report = run_passing_scenario(create_wrong_region_scenario(
             error_us,
             &[
                 (4_500..68_000)
@@ -285,6 +285,9 @@ fn region_that_conflicts_with_only_one_peer_causes_no_stale_read() {
                 send_dense_reads(6_000..6_400, &NODES),
             ],
         ));
+        // The earlier reads cannot account for this count, so some of the dense ones were local.
+        let local_read_count = report.load_counters.get_count("local_read");
+        assert!(local_read_count > NODES.len() as u64, "local_read_count {local_read_count}");
     }
 }
 
