@@ -18,7 +18,18 @@ The first message of a session is never retransmitted: a source that has timed o
 
 A replica that a switch leaves out still counts as failed, however short its stall was. It continues from a copy, which has no intermediate versions.
 
+## The end of a session ends the call
+
+Retransmission covers only faults that are shorter than a session's timeouts. After a longer one the gateway subscribed again, which [skipped versions](bugs/watches/gateway-fault-skips-versions.md).
+
+| Option | Verdict |
+|---|---|
+| Longer timeouts | Not built. A longer fault has the same effect, and events would resume later after a real failure. |
+| Subscribe again only if the source has really failed | Not built. The gateway cannot tell that from a cut link without asking other nodes, which needs a new message. |
+| End the call as unavailable | Chosen. The client knows of each resume. The death of a source now costs its watchers one resume too. |
+
 ## The simulator's check
 
 It accepted a skipped version after any new subscription on the watcher's node, so it could not see these bugs. It now also requires an overflow, or a cause that it observes itself:
-a stopped process, a change of voters, or injected faults that last a second. A skip after a deletion needs such a cause too, or a purge. Drawn runs have faults nearly all the time, so the scripted schedules count every event.
+a stopped member or a change of voters of the key's range, or injected faults that last a second, on any node. These count only if a replica has ended a subscription, never for the end of a session.
+Overflows are counted per node, and not per watch. A skip after a deletion needs such a cause too, or a purge. Drawn runs have faults nearly all the time, so the scripted schedules count every event.

@@ -84,7 +84,8 @@ pub struct Settings {
     /// may read all keys. See `journal/bytes-between-regions.md`.
     pub compress_peer_traffic: bool,
     /// The size of the changes that wait for the watchers of this node, above which the slowest of those fall behind.
-    /// The same limit applies to changes in transit to other nodes. It is at least 4 MiB. A `max_data_bytes` below 4
+    /// The same limit applies to changes in transit to other nodes, plus half of it for watches with small changes.
+    /// It is at least 4 MiB. A `max_data_bytes` below 4
     /// GiB lowers it to a 32nd of that, or to 16 MiB.
     pub max_watch_buffer_bytes: usize,
     /// The size of the keys, values, tombstones and request records above which the node is full. The memory limit of a

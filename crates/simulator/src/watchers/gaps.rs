@@ -5,11 +5,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, Epoch, NodeId};
+use epochkv_consensus::{BootId, Epoch, KeyInterval, NodeId, RangeId};
 
+use crate::machine::get_machine_index;
 use crate::monitor::is_same_chain;
 
-/// Faults that overlap for this long count as a failure. It is below the timeout of a session, less one keepalive interval.
+/// Faults that overlap for this long can make a replica end its subscriptions.
 const MIN_FAILURE_US: u64 = 1_000_000;
 /// How long before a call a failure may have ended, because the replica's catch-up can follow it.
 const MAX_RECOVERY_US: u64 = 5_000_000;
@@ -24,15 +25,16 @@ pub(super) struct Gap {
     pub time_us: u64,
     /// The key was absent, so a purge may have raised its version.
     pub follows_deletion: bool,
-    pub has_resubscribed: bool,
+    /// A replica has ended a subscription of the call's gateway, which no fault of the gateway or of its session does.
+    pub has_ended_subscription: bool,
     pub has_fallen_behind: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct GapChecker {
     pub gaps: Vec<Gap>,
-    /// The times at which a failure or a move was observed.
-    failure_times_us: BTreeSet<u64>,
+    /// The time at which each failure or move was observed, and the keys that it can affect.
+    failures: Vec<(u64, KeyInterval)>,
     observed_at_us: u64,
     /// The last observation before which no fault was active.
     faultless_at_us: u64,
@@ -61,14 +63,21 @@ impl GapChecker {
             list_voters(old) != list_voters(new)
                 || (fault_end_us > 0 && new.number > old.number + 1)
         };
-        let has_new_voters = epochs.iter().any(|new| {
-            self.epochs.iter().any(|old| is_same_chain(old, new) && may_change_voters(old, new))
-        });
-        let has_stopped_process =
-            self.boots.iter().zip(&boots).any(|(old, new)| old.is_some() && old != new);
-        if has_new_voters || has_stopped_process || now_us >= self.faultless_at_us + MIN_FAILURE_US
-        {
-            self.failure_times_us.insert(now_us);
+        let has_stopped = |node: NodeId| {
+            let index = get_machine_index(node);
+            self.boots.get(index).is_some_and(|old| old.is_some() && *old != boots[index])
+        };
+        for new in epochs.iter().filter(|epoch| epoch.range != RangeId::CONFIGURATION) {
+            let is_affected = |old: &Epoch| {
+                may_change_voters(old, new)
+                    || old.members.iter().any(|member| has_stopped(member.node))
+            };
+            if self.epochs.iter().any(|old| is_same_chain(old, new) && is_affected(old)) {
+                self.failures.push((now_us, new.interval.clone()));
+            }
+        }
+        if now_us >= self.faultless_at_us + MIN_FAILURE_US {
+            self.failures.push((now_us, KeyInterval::default()));
         }
         (self.epochs, self.boots) = (epochs.to_vec(), boots);
     }
@@ -78,8 +87,12 @@ impl GapChecker {
         self.gaps.iter().find(|gap| {
             let start_us = gap.call_start_us.saturating_sub(MAX_RECOVERY_US);
             let times_us = start_us..=gap.time_us + MAX_OBSERVATION_DELAY_US;
-            let has_failure = self.failure_times_us.range(times_us).next().is_some();
-            !(gap.has_resubscribed && (gap.has_fallen_behind || has_failure)
+            let has_failure = self
+                .failures
+                .iter()
+                .any(|(time_us, keys)| times_us.contains(time_us) && keys.contains(&gap.key));
+            !(gap.has_fallen_behind
+                || gap.has_ended_subscription && has_failure
                 || gap.follows_deletion && has_purge)
         })
     }

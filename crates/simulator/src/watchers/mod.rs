@@ -26,11 +26,14 @@ use crate::{Failure, FailureKind};
 
 /// The time within which the watchers must equal the store after the faults.
 const CONVERGENCE_TIMEOUT_US: u64 = 30_000_000;
-/// A gateway counts one of these events before it can skip a version.
-const RESUBSCRIPTION_COUNTERS: [&str; 3] =
-    ["watch_subscription_ended", "watch_session_failed", "watch_fell_behind"];
-/// A gateway or a source counts one of these events when it has no room for the changes of a watch.
-const OVERFLOW_COUNTERS: [&str; 2] = ["watch_fell_behind", "watch_source_overflow"];
+/// A gateway counts this event when a replica has ended a subscription. The end of a session explains no gap.
+const SUBSCRIPTION_END_COUNTER: &str = "watch_subscription_ended";
+/// A gateway counts this event when it discards a queue.
+const GATEWAY_OVERFLOW_COUNTER: &str = "watch_fell_behind";
+/// A source counts this event when it has no room for the changes of a watch.
+const SOURCE_OVERFLOW_COUNTER: &str = "watch_source_overflow";
+/// The limit of a poll of every second drawn watcher, unless the previous update has announced more.
+const MIN_POLL_BYTES: usize = 64;
 const PURGE_COUNTER: &str = "tombstones_purged";
 
 /// One step of a script's watcher.
@@ -62,8 +65,9 @@ struct Call {
     /// The latest states that any watcher had been sent at the start.
     earlier_states: KeyStates,
     start_us: u64,
-    resubscription_count: u64,
-    overflow_count: u64,
+    /// The result of [`Simulation::count_gap_causes`] at the start.
+    cause_counts: [u64; 3],
+    next_update_bytes: usize,
 }
 
 /// Through which nodes a watcher calls.
@@ -211,8 +215,8 @@ impl Simulation {
             is_caught_up: false,
             earlier_states: self.watchers.latest_states.clone(),
             start_us: self.get_time_us(),
-            resubscription_count: self.count_resubscriptions(machine_index),
-            overflow_count: self.count_events(&OVERFLOW_COUNTERS),
+            cause_counts: self.count_gap_causes(machine_index),
+            next_update_bytes: 0,
         };
         let Watcher { target, mirror, call: slot, .. } = &mut self.watchers.watchers[index];
         let request = WatchRequest {
@@ -225,9 +229,12 @@ impl Simulation {
         self.push_input(machine_index, input);
     }
 
-    fn count_resubscriptions(&mut self, machine_index: usize) -> u64 {
+    /// Returns the ended subscriptions and the overflows of the gateway at `machine_index`, and the overflows of all sources.
+    fn count_gap_causes(&mut self, machine_index: usize) -> [u64; 3] {
         let counters = self.get_process(machine_index).node.get_status().counters;
-        RESUBSCRIPTION_COUNTERS.iter().filter_map(|&name| counters.get(name)).sum()
+        let [end_count, overflow_count] = [SUBSCRIPTION_END_COUNTER, GATEWAY_OVERFLOW_COUNTER]
+            .map(|name| counters.get(name).copied().unwrap_or(0));
+        [end_count, overflow_count, self.count_events(&[SOURCE_OVERFLOW_COUNTER])]
     }
 
     /// Returns the sum of the counters `names` of all processes, past and present.
@@ -244,10 +251,11 @@ impl Simulation {
         if let Some(call) = &mut self.watchers.watchers[index].call
             && !std::mem::replace(&mut call.is_polling, true)
         {
-            let (machine_index, input) = (
-                call.machine_index,
-                Input::Watch(call.watch_id, WatchCommand::Poll { max_bytes: usize::MAX }),
-            );
+            let is_limited = index % 2 == 1 && index < self.scenario.watcher_count;
+            let max_bytes =
+                if is_limited { call.next_update_bytes.max(MIN_POLL_BYTES) } else { usize::MAX };
+            let (machine_index, input) =
+                (call.machine_index, Input::Watch(call.watch_id, WatchCommand::Poll { max_bytes }));
             self.push_input(machine_index, input);
         }
     }
@@ -320,23 +328,28 @@ impl Simulation {
             }
         }
         (mirror.cursor, call.is_polling) = (update.cursor.clone(), false);
+        call.next_update_bytes = update.next_update_bytes;
         if !std::mem::replace(&mut call.is_caught_up, update.is_caught_up) && update.is_caught_up {
             self.counters.add_count("sim_watch_caught_up", 1);
             mirror.caught_up_key_count = Some(mirror.get_key_count());
             let is_never_deleted = |key: &Bytes| workload.is_written_once(key);
             mirror.check_coverage(&keys, &call.earlier_states, is_never_deleted)?;
         }
-        let Call { machine_index, start_us, resubscription_count, overflow_count, .. } = *call;
+        let Call { machine_index, start_us, cause_counts, .. } = *call;
         // A gap after a value needs a cause that explains all others too.
         if let Some((key, follows_deletion)) = skipped_keys.into_iter().min_by_key(|gap| gap.1) {
             self.counters.add_count("sim_watch_gap", u64::from(!follows_deletion));
+            let counts = self.count_gap_causes(machine_index);
+            let [has_ended_subscription, has_gateway_overflow, has_source_overflow] =
+                std::array::from_fn(|index| counts[index] > cause_counts[index]);
             let gap = Gap {
                 key,
                 call_start_us: start_us,
                 time_us: now_us,
                 follows_deletion,
-                has_resubscribed: self.count_resubscriptions(machine_index) > resubscription_count,
-                has_fallen_behind: self.count_events(&OVERFLOW_COUNTERS) > overflow_count,
+                has_ended_subscription,
+                has_fallen_behind: has_gateway_overflow
+                    || (has_ended_subscription && has_source_overflow),
             };
             self.watchers.gap_checker.gaps.push(gap);
         }

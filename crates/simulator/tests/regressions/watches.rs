@@ -224,15 +224,20 @@ fn assert_every_version_arrives(scenario: Scenario) -> Counters {
     counters
 }
 
+/// Returns a scenario in which node 5 has no replica, and shares its region with node 6.
+fn create_remote_scenario(script: &[Script]) -> Scenario {
+    Scenario {
+        initial_node_count: 6,
+        machine_regions: vec![0, 1, 2, 3, 4, 4],
+        ..create_idle_scenario(LEADER, script)
+    }
+}
+
 /// Runs `fault` while node 5, which has no replica, watches a busy key through node 6.
 #[track_caller]
 fn assert_remote_watch_survives(fault: Script) -> Counters {
     let script = [watch_busy_key(5), fault];
-    let counters = assert_every_version_arrives(Scenario {
-        initial_node_count: 6,
-        machine_regions: vec![0, 1, 2, 3, 4, 4],
-        ..create_idle_scenario(LEADER, &script)
-    });
+    let counters = assert_every_version_arrives(create_remote_scenario(&script));
     assert_eq!(counters.get_count("sim_cause_move"), 0);
     counters
 }
@@ -252,6 +257,38 @@ fn short_cut_between_gateway_and_source_skips_no_version() {
             assert_remote_watch_survives(cut_links(4_000, &[sender], &[receiver], 1_200));
         assert_ne!(counters.get_count("watch_messages_retransmitted"), 0);
     }
+}
+
+#[test]
+fn long_fault_of_the_gateway_or_its_link_ends_the_call_before_a_gap() {
+    let faults = [
+        inject_fault(4_000, &[5], NodeFault::Isolation, 3_000),
+        cut_links(4_000, &[6], &[5], 3_000),
+        create_script(4_000, Action::Stop(NodeId(5), 11_000_000)),
+    ];
+    for fault in faults {
+        let is_complete = |keys: &Mirror| keys.find_state("a/1") == Some((300, true));
+        let send_one = |index: u64| send_write(3_000 + 20 * index, "a/1", create_put(1));
+        let watcher = start_watcher("a/", 5, [(22_000, Check(is_complete))]);
+        let script = [(0..300).flat_map(send_one).collect(), watcher, fault];
+        let counters = run_passing_scenario(create_remote_scenario(&script)).load_counters;
+        assert_eq!(counters.get_count("sim_watch_gap"), 0);
+    }
+}
+
+#[test]
+fn large_value_for_many_watchers_skips_no_version_of_another_key() {
+    let script = [
+        (0..10).flat_map(|_| start_watcher("b", 5, [])).collect(),
+        watch_busy_key(5),
+        create_script(4_000, Action::StallBulkChannel(NodeId(5), 1_000_000)),
+        send_write(4_101, "b", create_put(30_000)),
+    ];
+    let mut scenario = create_remote_scenario(&script);
+    scenario.settings.max_watch_buffer_bytes = 400_000;
+    let counters = run_passing_scenario(scenario).load_counters;
+    assert_ne!(counters.get_count("watch_source_overflow"), 0);
+    assert_eq!(counters.get_count("sim_watch_gap"), 0);
 }
 
 #[test]
@@ -337,8 +374,9 @@ fn watch_follows_a_move_and_the_loss_of_its_sources_region() {
         ..create_idle_scenario(LEADER, &script)
     };
     let counters = run_passing_scenario(scenario).load_counters;
+    // The move leaves the call open, and the end of the session ends it.
     for (name, expected) in
-        [("watch_opened", 1), ("watch_session_failed", 1), ("watch_unavailable", 0)]
+        [("watch_opened", 2), ("watch_session_failed", 1), ("watch_unavailable", 1)]
     {
         assert_eq!(counters.get_count(name), expected, "{name}");
     }
@@ -435,6 +473,8 @@ fn cursor_is_small_although_each_range_has_skipped_another_idle_time() {
             (340_000, Create("a/")),
             (340_000, Connect(NodeId(1))),
             (340_400, Check(|keys| keys.get_key_count() == 8)),
+            // The first cursor has at most one run per range.
+            (340_400, Check(|keys| keys.get_cursor_size() < 90)),
             (341_000, Check(|keys| keys.get_cursor_size() < 30)),
             (352_000, Check(|keys| keys.get_cursor_size() < 30)),
             (352_000, Disconnect),

@@ -1,4 +1,4 @@
-//! A gateway's sessions, one per source. A silence ends the session, and its watches subscribe again.
+//! A gateway's sessions, one per source. A silence ends the session, and with it the watches that have started on it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -9,7 +9,7 @@ use crate::format::{FeedCommand, FeedId, SessionId, SessionReceipt, WatchContent
 use crate::watches::session_channel::{Delivery, SessionChannel};
 use crate::watches::transport::Transport;
 
-/// The silence after which a source counts as failed. A suspicion does not suffice, because a short pause causes one.
+/// The silence after which a session ends. A suspicion does not suffice, because a short pause causes one.
 const SESSION_TIMEOUT_US: u64 = 2_000_000;
 /// The same for a source whose receipts arrive, and whose items do not. Those can wait behind the parts of a snapshot.
 const STALL_TIMEOUT_US: u64 = 30_000_000;

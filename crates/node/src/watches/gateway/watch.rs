@@ -224,13 +224,15 @@ impl Watch {
                 Some(FeedItem::Changes { changes, .. }) => {
                     size + changes.len() <= self.max_update_bytes
                 }
-                _ => true,
+                Some(_) => true,
+                // It can end the watch, so the earlier changes get an update of their own.
+                None => chunks.is_empty(),
             })
         {
             size += item.as_ref().map_or(0, FeedItem::get_size);
             match item {
                 Some(item) => chunks.extend(self.apply_item(source, item, sessions, context)?),
-                None => self.handle_session_end(source, now_us),
+                None => self.handle_session_end(source, now_us)?,
             }
         }
         self.queue_bytes -= size;
@@ -373,7 +375,14 @@ impl Watch {
         })
     }
 
-    fn handle_session_end(&mut self, source: SourceId, now_us: u64) {
+    /// Fails if the session may have lost changes. A new subscription would skip their versions, although the cause can be a
+    /// fault of this node or of one link, and no failure of the replica.
+    fn handle_session_end(&mut self, source: SourceId, now_us: u64) -> Result<(), Refusal> {
+        let has_started =
+            |segment: &Segment| segment.source == Some(source) && segment.stage >= Stage::Started;
+        if self.has_grants && self.segments.iter_starts().any(|(_, segment)| has_started(segment)) {
+            return Err(Refusal::Unavailable);
+        }
         self.sources.remove(&source);
         self.segments.update_all(|segment| {
             if segment.source == Some(source) {
@@ -381,6 +390,7 @@ impl Watch {
             }
         });
         self.schedule_attempt(now_us);
+        Ok(())
     }
 
     fn schedule_attempt(&mut self, now_us: u64) {

@@ -335,7 +335,7 @@ impl Source {
         }
     }
 
-    /// Adds the executed changes of live keys to their sessions. A feed loses its subscriptions if its session has no room,
+    /// Adds the executed changes of live keys to their sessions. A feed loses its subscriptions if its session does not admit them,
     /// or if one of its changes lacks the value.
     pub fn forward_changes(&mut self, ranges: &mut RangeTable, context: &mut NodeContext) {
         if !context.events.get_state_events().has_watched_changes() {
@@ -346,7 +346,7 @@ impl Source {
         let mut chunks = FxHashMap::<FeedKey, Option<Vec<u8>>>::default();
         let sessions = &mut self.sessions;
         let mut push_chunk = |feed: FeedKey, chunk: Vec<u8>| {
-            sessions.has_room(feed.0, 100, context).then(|| {
+            sessions.admit_changes(feed, chunk.len(), context).then(|| {
                 sessions
                     .push_item(feed, FeedItem::Changes { changes: chunk.into(), is_scan: false });
                 Vec::new()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use epochkv_consensus::{LogPosition, NodeId};
+use rustc_hash::FxHashMap;
 
 use crate::context::NodeContext;
 use crate::format::{FeedId, FeedItem, SessionId, SessionReceipt, WatchContent};
@@ -11,6 +12,11 @@ use crate::watches::transport::{Transport, get_buffer_limit_bytes};
 
 /// The silence after which a gateway's subscriptions end.
 const SESSION_TIMEOUT_US: u64 = 10_000_000;
+
+/// Feeds with few changes may fill the items in transit to this percentage of their limits.
+const HEADROOM_PERCENT: u64 = 150;
+/// One feed may take the free headroom divided by this, so large feeds always leave room for smaller ones.
+const HEADROOM_DIVISOR: u64 = 4;
 
 type Items = Vec<(FeedId, FeedItem)>;
 
@@ -23,6 +29,8 @@ struct Session {
     held_batches: VecDeque<(LogPosition, Items)>,
     pushed_bytes: u64,
     acknowledged_bytes: u64,
+    /// The changes of each feed since the session last had room.
+    excess_bytes: FxHashMap<FeedId, u64>,
 }
 
 impl Session {
@@ -66,6 +74,7 @@ impl SourceSessions {
             held_batches: VecDeque::new(),
             pushed_bytes: 0,
             acknowledged_bytes: 0,
+            excess_bytes: FxHashMap::default(),
         };
         self.sessions.insert(gateway, session);
     }
@@ -114,12 +123,40 @@ impl SourceSessions {
             .collect()
     }
 
-    /// Returns whether the items in transit take less than `percent` of their limits. One gateway gets a quarter of all.
+    /// Returns whether the items in transit take less than `percent` of their limits.
     pub fn has_room(&self, gateway: NodeId, percent: u64, context: &NodeContext) -> bool {
+        self.get_room_bytes(gateway, percent, context) > 0
+    }
+
+    /// Returns what is free of `percent` of the limits. One gateway gets a quarter of all.
+    fn get_room_bytes(&self, gateway: NodeId, percent: u64, context: &NodeContext) -> u64 {
         let (session, limit_bytes) =
             (&self.sessions[&gateway], get_buffer_limit_bytes(context) as u64 * percent / 100);
-        self.unacknowledged_bytes < limit_bytes
-            && session.pushed_bytes - session.acknowledged_bytes < limit_bytes / 4
+        let session_bytes = session.pushed_bytes - session.acknowledged_bytes;
+        let total_room_bytes = limit_bytes.saturating_sub(self.unacknowledged_bytes);
+        total_room_bytes.min((limit_bytes / 4).saturating_sub(session_bytes))
+    }
+
+    /// Returns whether the feed may push changes of `size` bytes. A full session admits those of its smaller feeds.
+    pub fn admit_changes(
+        &mut self,
+        (gateway, feed): (NodeId, FeedId),
+        size: usize,
+        context: &NodeContext,
+    ) -> bool {
+        let has_room = self.has_room(gateway, 100, context);
+        let headroom_bytes = self.get_room_bytes(gateway, HEADROOM_PERCENT, context);
+        let session = self.sessions.get_mut(&gateway).expect("a feed ends with its session");
+        if has_room {
+            session.excess_bytes.clear();
+            return true;
+        }
+        let excess_bytes = session.excess_bytes.get(&feed).unwrap_or(&0) + size as u64;
+        let is_admitted = excess_bytes <= headroom_bytes / HEADROOM_DIVISOR;
+        if is_admitted {
+            session.excess_bytes.insert(feed, excess_bytes);
+        }
+        is_admitted
     }
 
     pub fn push_item(&mut self, (gateway, feed): (NodeId, FeedId), item: FeedItem) {
