@@ -206,7 +206,7 @@ async fn send_within_window(
             biased;
             result = wait_for_capacity(stream, data.len()) => result?,
             () = memory.wait_for_stalled_stream(|| Arc::strong_count(&reference) == 1) => {
-                // gRPC clients report this code as `UNAVAILABLE`.
+                // The gRPC protocol maps this code to `UNAVAILABLE`.
                 stream.send_reset(Reason::REFUSED_STREAM);
                 return Err(Reason::REFUSED_STREAM.into());
             }

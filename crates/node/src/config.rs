@@ -85,8 +85,7 @@ pub struct Settings {
     pub compress_peer_traffic: bool,
     /// The size of the changes that wait for the watchers of this node, above which the slowest of those fall behind.
     /// The same limit applies to changes in transit to other nodes, plus half of it for watches with small changes.
-    /// It is at least 4 MiB. A `max_data_bytes` below 4
-    /// GiB lowers it to a 32nd of that, or to 16 MiB.
+    /// It is at least 4 MiB. A `max_data_bytes` below 4 GiB lowers it to a 32nd of that, or to 16 MiB.
     pub max_watch_buffer_bytes: usize,
     /// The size of the keys, values, tombstones and request records above which the node is full. The memory limit of a
     /// control group (version 1 or 2) and its `memory.high` count as the machine's memory. Default: half of the memory.

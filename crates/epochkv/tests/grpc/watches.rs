@@ -271,7 +271,7 @@ async fn reading_watcher_keeps_its_call_while_stalled_ones_fill_its_connection()
     }
     for call in &mut stalled_calls {
         if let Err(status) = call.message().await {
-            assert_eq!(status.code(), tonic::Code::Unavailable, "{status}");
+            assert!(format!("{status:?}").contains("REFUSED_STREAM"), "{status:?}");
         }
     }
 }

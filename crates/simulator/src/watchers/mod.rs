@@ -34,6 +34,8 @@ const GATEWAY_OVERFLOW_COUNTER: &str = "watch_fell_behind";
 const SOURCE_OVERFLOW_COUNTER: &str = "watch_source_overflow";
 /// The limit of a poll of every second drawn watcher, unless the previous update has announced more.
 const MIN_POLL_BYTES: usize = 64;
+/// The least `max_watch_buffer_bytes` of a real node. A smaller one may not hold an announced change until the next poll.
+const MIN_VALID_BUFFER_BYTES: usize = 4 << 20;
 const PURGE_COUNTER: &str = "tombstones_purged";
 
 /// One step of a script's watcher.
@@ -251,7 +253,9 @@ impl Simulation {
         if let Some(call) = &mut self.watchers.watchers[index].call
             && !std::mem::replace(&mut call.is_polling, true)
         {
-            let is_limited = index % 2 == 1 && index < self.scenario.watcher_count;
+            let is_limited = index % 2 == 1
+                && index < self.scenario.watcher_count
+                && self.scenario.settings.max_watch_buffer_bytes >= MIN_VALID_BUFFER_BYTES;
             let max_bytes =
                 if is_limited { call.next_update_bytes.max(MIN_POLL_BYTES) } else { usize::MAX };
             let (machine_index, input) =

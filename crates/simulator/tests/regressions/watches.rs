@@ -473,8 +473,8 @@ fn cursor_is_small_although_each_range_has_skipped_another_idle_time() {
             (340_000, Create("a/")),
             (340_000, Connect(NodeId(1))),
             (340_400, Check(|keys| keys.get_key_count() == 8)),
-            // The first cursor has at most one run per range.
-            (340_400, Check(|keys| keys.get_cursor_size() < 90)),
+            // The first cursor has at most one run of 10 bytes per range.
+            (340_400, Check(|keys| keys.get_cursor_size() < 30 + 8 * 10)),
             (341_000, Check(|keys| keys.get_cursor_size() < 30)),
             (352_000, Check(|keys| keys.get_cursor_size() < 30)),
             (352_000, Disconnect),
