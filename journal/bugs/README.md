@@ -174,6 +174,7 @@ A state "at 0.3.0" has not been updated since that release;
 | Class | Bug | State |
 |---|---|---|
 | A | [A detected step was forgotten at chronyd's next update](local-reads/chrony-bound-trusted-after-step.md) | Fixed |
+| A | [A node that restarted after a clock step accepted a contradicted bound](local-reads/restart-accepts-chrony-after-step.md) | Fixed |
 | A | [A wrong region was detected only beyond its second-shortest delay](local-reads/wrong-region-needs-two-peers.md) | Fixed |
 | A | [One fast host stayed undetected if its neighbor probed first](local-reads/fast-host-stays-undetected.md) | Fixed |
 | A | [Releases, scripts, refusals and backups relied on the clocks](local-reads/writes-rest-on-local-reads.md) | Fixed |
@@ -487,6 +488,9 @@ A state "at 0.3.0" has not been updated since that release;
 
 | Class | Bug | State |
 |---|---|---|
+| A | [A watch skipped versions after a fault of its own node](watches/gateway-fault-skips-versions.md) | Fixed |
+| A | [One large value for many watchers made a watcher of another key skip versions](watches/large-value-overflows-other-watchers.md) | Fixed |
+| B | [Stalled watchers blocked the reading watchers of their connection](watches/stalled-watchers-block-their-connection.md) | Fixed |
 | B | [Watchers that stopped reading got the reading ones disconnected](watches/stalled-watchers-fill-client-buffers.md) | Fixed |
 | C | [A node refused watches from 9,800, and then disconnected the running ones](watches/idle-watches-count-as-stalled.md) | Fixed |
 | C | [A range purged seconds-old tombstones although no node was full](watches/oversized-range-purges-young-tombstones.md) | Fixed |
