@@ -49,7 +49,13 @@ pub(crate) fn parse_toml<T: serde::de::DeserializeOwned>(text: &str) -> Result<T
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
         error.set_input(None);
-        ConfigError::Parse { line_number, reason: error.to_string().trim_end().replace('\n', " ") }
+        let mut reason = error.to_string().trim_end().replace('\n', " ");
+        if let Some((_, rest)) =
+            reason.strip_prefix("invalid type: string").and_then(|rest| rest.rsplit_once('"'))
+        {
+            reason = format!("invalid type: string{rest}");
+        }
+        ConfigError::Parse { line_number, reason }
     })
 }
 

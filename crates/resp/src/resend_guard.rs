@@ -37,6 +37,7 @@ impl ClientLibrary {
     pub fn record_command_name(&mut self, name: &[u8]) {
         *self = match (*self, name) {
             (Self::Unknown, b"hello") => Self::GoRedisOrIoredis,
+            (Self::Unknown, _) => Self::Other,
             (Self::GoRedisOrIoredis, b"auth" | b"client" | b"readonly" | b"select") => return,
             (Self::GoRedisOrIoredis, b"info") => Self::Other,
             (Self::GoRedisOrIoredis, _) => Self::GoRedis,

@@ -294,6 +294,17 @@ async fn restored_majority_is_rejected_although_it_is_unverified() {
 }
 
 #[tokio::test]
+async fn only_a_node_that_has_not_voted_since_its_start_is_to_be_emptied() {
+    let (cluster, _) = start_rebooted_majority().await;
+    cluster.kill_nodes(&NODES[1..2]).await.unwrap();
+    let output = run_cluster_command(&cluster, &["confirm-disks", "--restored=3"]).1;
+    assert!(output.contains("Stop node 3, and empty"), "{output}");
+    cluster.restart_nodes(&[NODES[1], NODES[3], NODES[4]]).await;
+    let (code, output) = run_cluster_command(&cluster, &["confirm-disks", "--restored=3"]);
+    assert!(code == Some(3) && !output.contains("and empty"), "{output}");
+}
+
+#[tokio::test]
 async fn disk_is_not_rejected_while_no_node_is_listed() {
     let (cluster, listing) = start_rebooted_majority().await;
     // No confirmation gives two of five members a majority, so no node is listed.

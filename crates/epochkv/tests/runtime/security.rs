@@ -141,15 +141,19 @@ fn token_in_place_of_a_path_or_of_a_configuration_is_not_printed() {
     let status =
         command.args(["certs", "node", "--output-dir", "."]).current_dir(&directory).status();
     assert!(status.unwrap().success());
-    for (name, lines) in
-        [("path", "token_file = 'TOKEN'"), ("field", "token = 'TOKEN'"), ("key", tls_lines)]
-    {
+    for (name, lines) in [
+        ("path", "token_file = 'TOKEN'"),
+        ("field", "token = 'TOKEN'"),
+        ("key", tls_lines),
+        ("type", "tls = 'TOKEN'"),
+    ] {
         create_node_command(directory.path(), 7000, &lines.replace("TOKEN", TOKEN));
         fs::rename(directory.path().join("node.toml"), directory.path().join(name)).unwrap();
     }
     for (line, expected) in [
         ("node --config path --check", "token_file"),
         ("node --config field --check", "unknown field `token`"),
+        ("node --config type --check", "invalid type: string, expected"),
         ("node --config key --check", "tls.key_file"),
         ("node --config tokens --check", "line 2"),
         ("node --config tokens --id 1", "line 2"),

@@ -448,6 +448,7 @@ async fn go_redis_9_is_recognized_without_its_name() {
         ("hello 3\r\nclient SETINFO LIB-NAME ioredis", false),
         ("hello 3\r\nselect 0\r\ninfo", false),
         ("HELLO 3", false),
+        ("info\r\nhello 3", false),
     ] {
         let mut connection = TestConnection::with_command_limit(10);
         connection.submit_commands(&format!("{handshake}\r\nclient id\r\nping end\r\n")).await;

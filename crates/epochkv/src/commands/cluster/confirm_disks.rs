@@ -74,8 +74,8 @@ pub(super) async fn run_confirm_disks(
         // A node in `restored` may have been rebuilt since an earlier listing, and a rejection is irreversible.
         return Err(ExitStatus::Refused.into_error(format!(
             "--restored needs a current --listing, and there is none: no range waits for a disk to \
-             be confirmed. Nothing was changed; see `cluster status`. {RESTORED_NODE_NOTE} Stop the \
-             restored nodes, and empty their data directories"
+             be confirmed. Nothing was changed; see `cluster status`. {}",
+            format_emptying_advice(&restored, &survey)
         )));
     }
     let restored_statuses = restored.iter().map(|&node| get_restored_status(node, &survey));
@@ -155,6 +155,23 @@ fn format_dropped_frames(nodes: &[&NodeStatus]) -> impl Iterator<Item = String> 
             node.info.id
         )
     })
+}
+
+/// Emptying is as final as a rejection, so it is advised only for nodes that a rejection could affect.
+fn format_emptying_advice(restored: &BTreeSet<NodeId>, survey: &Survey) -> String {
+    let may_be_outdated = |node: &&NodeId| match get_restored_status(**node, survey) {
+        Ok(status) => {
+            survey.iter_replicas(**node).any(|replica| is_rejected(**node, replica, &[status]))
+        }
+        Err(_) => true,
+    };
+    let format_step = |node| format!(" Stop node {node}, and empty its data directory.");
+    match String::from_iter(restored.iter().filter(may_be_outdated).map(format_step)) {
+        steps if steps.is_empty() => {
+            "These nodes have no replica from before their start that could count, so leave them running.".into()
+        }
+        steps => format!("{RESTORED_NODE_NOTE} {EARLIER_RESTORE_NOTE} If the restore was later:{steps}"),
+    }
 }
 
 /// Returns the status of a `node` that `--restored` names. It must run, or it could start later and count as intact.
