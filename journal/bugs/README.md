@@ -275,6 +275,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [Four rare cases gave a script another effect than in Redis](redis/script-rare-departures.md) | Fixed |
 | A | [Other connections' waiting replies made redis-py resend a small pipeline](redis/redis-waiting-replies-exhaust-buffers.md) | Fixed |
 | A | [Small replies made a node close Redis connections that were reading](redis/redis-small-replies-evict.md) | Fixed |
+| A | [The guards against resends refuse other libraries' commands, and miss a longer pause](redis/go-redis-guard-affects-other-libraries.md) | Partly fixed |
 | A | [The retry of an applied script got `ERR`](redis/script-retry-gets-size-error.md) | Fixed |
 | A | [With no fault, go-redis applied a long pipeline's writes up to four times](redis/go-redis-resends-long-pipeline.md) | Partly fixed |
 | A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed for tokens |
@@ -357,6 +358,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A catch-up discarded the confirmation of a disk](rollbacks/confirmation-lost-in-catch-up.md) | Fixed |
 | B | [A copyset kept an outdated directory](rollbacks/outdated-directory-of-listed-member.md) | Fixed |
 | B | [A late report about a replaced disk stalls an intact majority](rollbacks/late-report-of-replaced-disk.md) | Open at 0.3.0 |
+| B | [A refusal of `confirm-disks` advised emptying a node that had been rebuilt](rollbacks/refusal-advises-emptying-rebuilt-node.md) | Fixed |
 | B | [A second reboot on an older copy made the right volume unusable](rollbacks/second-reboot-on-older-copy.md) | Partly fixed at 0.3.0 |
 | B | [A survivor with a new address could not be confirmed](rollbacks/moved-node-blocks-confirmation.md) | Fixed |
 | B | [A true answer to `confirm-disks` rejected a current disk for good](rollbacks/earlier-restore-rejects-current-disk.md) | Fixed |
