@@ -91,7 +91,9 @@ impl Cluster {
 /// Reads a key of each range through `node`, which then sends its parts at [`BOOKING_MS`] without a query for proposers.
 fn confirm_proposers(node: u32) -> Script {
     let read = create_transaction("", ["a-probe", "z-probe"].map(|key| (key, Operation::Get)));
-    create_script(BOOKING_MS - 400, Action::SendOnce(NodeId(node), Request::Transaction(read)))
+    // Concurrent reads of the same keys would be rejected, and add to `part_rejected`.
+    let time_ms = BOOKING_MS - 700 + 100 * u64::from(node);
+    create_script(time_ms, Action::SendOnce(NodeId(node), Request::Transaction(read)))
 }
 
 pub fn create_addition(delta: i64) -> Operation {
