@@ -1,11 +1,15 @@
 //! Transactions survive the failed links and relays that single-key requests survive.
 
-use epochkv_consensus::PinnedProtocol;
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
+use epochkv_kv::Operation;
 use epochkv_node::{Request, Response, Settings};
 use epochkv_simulator::{Action, NodeFault, Scenario, run_scenario};
 
 use super::scripts::*;
-use super::transaction_origin::{find_max_latency_ms, send_increments};
+use super::transaction_origin::{
+    create_put, create_transaction, find_max_latency_ms, send_increments,
+};
 use super::transaction_recovery::{
     BOOKING_MS, Cluster, PROTOCOLS, RECORD, check_response, create_booking,
 };
@@ -137,4 +141,55 @@ fn transaction_on_a_range_that_has_long_been_down_blocks_no_other_key() {
             check_response(BOOKING_MS + 15_000, node, Request::Get(RECORD.into()), is_absent),
         ]);
     }
+}
+
+/// Sends a transaction on all of 32 ranges through each of 45 nodes, and requires each to end within 1.3 s. Before that,
+/// each node reads the range at each index of `read_leads_ms`, by that time earlier.
+#[track_caller]
+fn assert_wide_transactions_succeed(read_leads_ms: &[u64]) {
+    const RANGE_COUNT: u64 = 32;
+    const TRANSACTION_MS: u64 = 40_000;
+    let send_transaction = |time_ms, node, transaction| {
+        create_script(time_ms, Action::Send(NodeId(node), Request::Transaction(transaction)))
+    };
+    let mut script = Vec::from_iter((1..RANGE_COUNT).map(|index| {
+        let keys = vec![format!("k{index:02}").into()];
+        send_command(
+            START_MS + 100 * index,
+            1,
+            ConfigCommand::Split { keys, reason: "test".into() },
+        )
+    }));
+    for node in 1..=45 {
+        let puts = (0..RANGE_COUNT).map(|index| (format!("k{index:02}/{node}"), create_put("1")));
+        script.push(send_transaction(
+            TRANSACTION_MS,
+            node,
+            create_transaction(format!("{node}"), puts),
+        ));
+        for (index, lead_ms) in read_leads_ms.iter().enumerate() {
+            let gets = ["a", "b"].map(|name| (format!("k{index:02}/{node}{name}"), Operation::Get));
+            script.push(send_transaction(
+                TRANSACTION_MS - lead_ms,
+                node,
+                create_transaction("", gets),
+            ));
+        }
+    }
+    let scenario = Scenario {
+        replica_count: 3,
+        ..create_idle_scenario(PinnedProtocol::Timestamp, &script).with_delmora_regions(9)
+    };
+    let latency_ms = find_max_latency_ms(&run_passing_scenario(scenario), TRANSACTION_MS);
+    assert!(latency_ms < 1_300, "Liveness at {TRANSACTION_MS} ms: latency_ms {latency_ms}");
+}
+
+#[test]
+fn idle_origin_queries_many_distant_ranges_at_once() {
+    assert_wide_transactions_succeed(&[]);
+}
+
+#[test]
+fn confirmations_do_not_expire_while_a_transaction_awaits_others() {
+    assert_wide_transactions_succeed(&Vec::from_iter((0..32).map(|index| 400 + 50 * index)));
 }
