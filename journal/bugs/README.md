@@ -477,6 +477,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A burst made two hot keys unavailable long after its end](transactions/hot-key-backlog-outlasts-burst.md) | Fixed after 0.4.0 |
 | B | [A stalled key admitted reads of several keys](transactions/reads-join-stalled-queue.md) | Fixed after 0.4.0 |
 | B | [A transaction on a range that had long been down blocked its other keys](transactions/new-transaction-blocks-healthy-key.md) | Fixed after 0.4.0 |
+| B | [A transaction on many distant ranges never started](transactions/proposer-confirmations-expire-in-turn.md) | Fixed after 0.4.0 |
 | B | [Each duplicate in a queue copied its stored result](transactions/queued-duplicates-copy-stored-result.md) | Fixed after 0.4.0 |
 | B | [One stalled transaction blocked most active keys of a healthy range](transactions/stall-spreads-to-unrelated-keys.md) | Fixed after 0.4.0 |
 | B | [Small transactions that read a new large value bypassed every memory limit](transactions/undrained-value-bypasses-memory-limits.md) | Fixed after 0.4.0 |
