@@ -30,6 +30,13 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [Reads of absent keys](reads-of-absent-keys.md)
 - [Transactions beyond capacity](transaction-overload.md)
 - [Watches](watches.md)
+- [Sessions of watches that retransmit](watch-sessions.md)
+- [One clock for deadlines](one-clock-for-deadlines.md)
+- [Conflicts between clocks](clock-conflicts.md)
+- [Holds and tokens with prefixes](holds-and-prefixes.md)
+- [Reserved bytes](reserved-bytes.md)
+- [Bounded waits in a key's queue](bounded-waits.md)
+- [The routing of transactions](transaction-routing.md)
 
 ## Policy and placement
 
@@ -56,6 +63,7 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [A salvage stops keys, and merges by version](salvage-merges-by-version.md)
 - [Incremental backups](incremental-backups.md)
 - [Snapshots, and the restore's speed](snapshots.md)
+- [Whole states of one history](one-history.md)
 
 ## Runtime and interfaces
 
@@ -99,6 +107,8 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [The cost of a cycle](cost-of-a-cycle.md)
 - [Batches and asyncio in Python](python-batches.md)
 - [Lua scripts in the Redis frontend](redis-scripts.md)
+- [Scripts that match Redis](script-compatibility.md)
+- [The request records of scripts](script-request-records.md)
 - [One client's share of a node](client-shares.md)
 - [The request queue under overload](request-queue.md)
 - [Token names and prefixes](token-prefixes.md)
@@ -149,6 +159,7 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 - [Review of logged durations, `is_caught_up` and token prefixes](review-of-logged-durations-catch-up-and-prefixes.md)
 - [Review of the rewritten manual](review-of-the-manual.md)
 - [Review of the release](review-of-the-release.md)
+- [Independent tests of the first fixes for 0.5.0](review-of-first-fixes-0.5.0.md)
 
 ## Measurement
 
