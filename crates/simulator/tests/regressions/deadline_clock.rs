@@ -206,6 +206,19 @@ fn duration_from_before_a_backward_step_ends_on_time() {
     assert_change_time(&run_script(LEADER, &script), None, 18_000..19_000);
 }
 
+/// A known issue: the return of the clocks counts as a forward step, so the key gets the time of the slow ones.
+#[test]
+#[should_panic(expected = "Liveness at the end: the last read is")]
+fn duration_from_before_a_reverted_backward_step_ends_on_time() {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(20_000)),
+        set_wall_offsets(CREATION_MS + 4_000, 1..=5, -300_000),
+        set_wall_offsets(CREATION_MS + 9_000, 1..=5, 0),
+        poll_key("lock", 24_000..32_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, 25_000..26_000);
+}
+
 #[test]
 fn duration_after_a_pause_or_a_partition_of_its_origin_ends_on_time() {
     let partition = [
