@@ -113,7 +113,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A repair or a drain waited for a full disk, although another node had room](disk-and-memory/full-disk-blocks-repair.md) | Fixed |
 | B | [Changes of a watched value's deadline exceeded the memory bound](disk-and-memory/watch-copies-value-per-deadline-change.md) | Fixed after 0.4.0 |
 | B | [Deletes on full disks stopped a majority](disk-and-memory/deletes-exhaust-full-disk.md) | Fixed after 0.4.0 |
-| B | [Reads of several keys filled the log of a full disk](disk-and-memory/reads-fill-log-of-full-disk.md) | Fixed after 0.4.0 |
+| B | [Reads of several keys filled the log of a full disk](disk-and-memory/reads-fill-log-of-full-disk.md) | Partly fixed |
 | B | [Retries of removed IDs exhausted a full node's reserve permanently](disk-and-memory/retries-exhausted-reserve.md) | Fixed |
 | B | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](disk-and-memory/snapshots-without-disk-space.md) | Partly fixed at 0.3.0 |
 | B | [Splits kept a second copy of all data on disk](disk-and-memory/splits-exhaust-disk.md) | Fixed |
@@ -142,6 +142,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A lock from before a correction of fast clocks outlives its duration](expiry/lock-outlives-clock-correction.md) | Open |
 | B | [A restart extended a duration in later copies](expiry/restart-extends-copied-duration.md) | Partly fixed |
 | B | [A restarted node refused deadlines without the configuration log](expiry/restarted-node-refuses-deadlines.md) | Fixed |
+| B | [After a brief backward step of the clocks, earlier locks outlive their TTL](expiry/reverted-backward-step-delays-expiry.md) | Open |
 | B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
 
 ## import-export
