@@ -3,6 +3,26 @@
 One entry per design decision: the problem, the options with their numbers, what failed, and the choice. Figures are from the time of
 the entry; the pages in [`docs/`](../docs) describe the present. [Design details](details/README.md) has the thresholds and special cases that those omit.
 
+## Bugs since 0.4.0
+
+Each bug has [an entry](bugs/README.md), with its fix's cost. [The record of the independent tests](review-of-first-fixes-0.5.0.md) has the verdicts on changed tests, and the leads. "Fixed" means at cluster version 6.
+A star marks an open bug without a test that is expected to fail.
+
+| Group | Fixed | Open after an attempt | Not tried |
+|---|---|---|---|
+| Backups, restores and salvage | All 7 known ones, and 7 new ones. The merge of request records has unit tests only; its seeds were not replayed. | [A cursor outlives snapshots from below version 6](bugs/rollbacks/cursor-outlives-snapshots-of-version-5.md) (wrong answer; three designs weighed, none built). [A restore on a link that slows](bugs/backups/restore-fails-when-link-slows.md)\*. | Histories and restores wholly below version 6\* |
+| Deadlines | The 5 known rows, apart from the two cases beside them; 9 new ones | [`GT` and `LT` after a suspension](bugs/expiry/deadline-late-after-pause.md) (wrong answer). [A copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md)\*. [The first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md) (regression). | [Early expiry if all nodes restart after a forward step](bugs/expiry/restart-drops-unsettled-step.md)\*, and [a starting node's `ttl_ms`](bugs/expiry/script-uses-gateway-clock.md)\* (both from reading). Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md), or a [reverted one](bugs/expiry/reverted-backward-step-delays-expiry.md) (regression). |
+| Scripts and `MULTI` | All 6 known ones, and 2 new ones | | [A failed `WATCH`](bugs/redis/failed-watch-aborts-later-transaction.md) |
+| Scripts under `ONCE` | All 7 known ones, and 2 new ones | Records from below version 6\*. [`EXECABORT` under differing settings](bugs/redis/resent-exec-gets-execabort.md)\*. | |
+| Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 8 new ones | [go-redis before 9](bugs/redis/go-redis-resends-long-pipeline.md), or [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md)\* (double execution; the real go-redis 9 never ran). That guard refuses one configuration of ioredis\* (regression). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md)\*. | [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md) |
+| Local reads | All 3 known rows, and 1 new one | | |
+| Security | All 5 known rows, and 2 new ones | | |
+| Watches | Both known causes of skipped versions, 3 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s\* | A watch of all keys at the peak\*. Python's watch stays on a cut-off node (not rerun)\*. |
+| Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 6 new ones | [Views keep large values](bugs/transactions/views-keep-large-values.md), [a needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code, and nobody has checked that analysis. [Reads on a disk without room for a snapshot](bugs/disk-and-memory/reads-fill-log-of-full-disk.md)\*. | [A bulk load refuses reads of several keys](bugs/disk-and-memory/bulk-load-refuses-multi-key-reads.md)\* (regression) |
+| Waits of transactions | The hot keys' backlog, and the spreading stall | [Sold-out legs with cancellations](bounded-waits.md)\* | A sudden rush, and the strict pin. Twelve keys\*, mass expiry\*, backups\*. |
+| Failover of transactions | Cut links, long outages and dead relays; 3 new ones | | A slow node\*. A short stall that counts as overload. |
+| Other stalls, other promises, and the tests' faults | Format 5 is recorded | | All the rest, including the scripts of `tests/known_issues` that cannot fail |
+
 ## Consensus
 
 - [One log structure for three protocols](shared-lanes.md)

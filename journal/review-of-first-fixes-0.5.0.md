@@ -1,1 +1,69 @@
 # Independent tests of the first fixes for 0.5.0
+
+Each test was by a model that had not written the code, on real processes, on a machine with a load average of 100 to 280. Verdicts on changed tests are from reading, unless they say otherwise.
+[The table](README.md#bugs-since-040) has each find's state.
+
+## Of release 0.4.0
+
+| Part | What ran | New bugs |
+|---|---|---|
+| The core | 62 recorded rounds with 874,549 requests, 51 of them with relays. No violation. Four rounds reported extra versions of holds' counters, which precede each counter's first write and so fit a purge. | 6 |
+| Clients | 424,000 requests under faults with TLS and tokens, and 45,163 commands compared with Redis 8.8. One of six runs had counters 1 or 2 too high, probably because the harness omitted two hung clients' requests; that is not proved. go-redis 9 could not be installed. | 5 |
+| The operator's tools | 141 backups, 118 exports, 14 restores, 742 salvages, two upgrades and 83 variants of files | 5 |
+
+## Of the fixes
+
+Every one of these tests found a bug.
+
+| Fixes | What held | Finds | Of them regressions |
+|---|---|---|---|
+| Scripts and `ONCE` | 17,672 contended scripts under faults and two upgrades | 2 | 0 |
+| Deadlines | No duration ended early in four runs with random faults | 8 | 4 |
+| Tokens, clients and operators' checks | 109,860 Python writes under 51 faults; 35 rounds of `can-stop` | 3 | 2 |
+| Backups | 17 salvages under faults and upgrades | 6 | 1 |
+| Memory and the upgrade | 56 recorded rounds with 1.12 million requests, 18 of them through an upgrade from 0.4.0 | 6 | 2 |
+| Local reads and watches | One rolling upgrade | 4 | 1 |
+| Waits and routing of transactions | 17 recorded rounds with 160,622 requests | 1 | 1 |
+| The second fixes of scripts, `confirm-disks` and exports | 186 exports and 279 scripts | 4 | 3 |
+THIRD_AND_FOURTH
+
+## Changed tests
+
+| Test | Verdict | Since then |
+|---|---|---|
+| `restored_node_is_rejected_although_its_marker_was_restored_too` | Weaker: it bypassed a refusal that lost a write | As at 0.4.0 again; checked |
+| `conflict_under_once_continues_with_the_derived_id` | Lost the reply of a commit at version 5 | Covered again |
+| `REFUSAL` in `test_lua_library.py` | New since 0.4.0. Every case accepts `C stack overflow` without effect, although one needs it. | Open |
+| Deadlines in `backup_chains.rs` and `snapshots.rs`; a deleted test of measurements; `pause_machine` | Weaker | Tolerances are measured, the test is back, and both kinds of pause run |
+| `dials.rs` | Exempts time probes, by design | Unchanged |
+| `joint_queues.rs` | Lost the parts of 0.4.0 | Covers both forms |
+| The size of a first cursor | Weaker: checked 600 ms later | Bounded at 110 bytes, where 0.4.0 had 30 |
+| The simulator's check of skipped versions | Stricter than in 0.4.0, but it accepted two finds | Stricter again. It still counts faults on any node. |
+| Local reads in the model check and in `interactions/cluster.rs` | No longer cover the queue of quorum reads | Open |
+| `Cluster::create_scenario` | Its warm-up made one assertion vacuous | Staggered as the tester proposed; not checked again |
+| The history checker's conversion of holds, and all others | As strict or stricter | |
+
+Four reproductions were adapted to a changed interface. A tester judged each of the first three as strict, by running it on 0.4.0 or the old manual too. FOURTH_VERDICT
+
+| Reproduction | Change |
+|---|---|
+| `record-script-retry-cancels-itself` | A conflict takes one round trip less, so the trials alternate between the old and the new time of the cut. |
+| `leads-undo-deletes-another-key` | It reads the commands from the manual. |
+| `user-small-operator-faults` | Its `install_node` follows links, as the manual's does. |
+| `backups-old-restore-is-unmarked` | It accepts the refusal of the old command line. |
+
+## Leads
+
+Nobody has reproduced these.
+
+- A restarted node seems to copy a range twice across a switch. It failed `split_is_chosen_again_after_one_part_has_a_later_route` on one intermediate commit.
+- The simulator's `transaction_overload` tests failed on three intermediate commits, after changes of a byte per frame. Their cause was not fixed.
+- A node of 0.4.0 once logged `invalid snapshot ... has no header` from an upgraded donor, after both had restarted. It recovered.
+- One of five retries of a pipeline of 300 large results returned only 240.
+- `KeyOverdue` once refused one of nine conditional transactions, at an added round trip of 540 ms.
+- `purged_key_still_rejects_a_part_below_its_timestamp` passes with the mutant `purge-drops-timestamp`, also before the changes of transactions.
+- Python's `AsyncClient` limits its requests by count only: 41% of 12,000 values of 50 kB ended as unknown, in one run. `get_many` reports no hold as one.
+- A reader's unused `SCAN` cursors can evict those of others. A token with 20,000 prefixes cannot confirm a hold.
+- A retry of `confirm` with the hold's UUID in another case gets `id_mismatch`.
+- `remove_old_chains` counts a chain with missing files among the kept ones. An import in the other `--overwrite` mode leaves the first mode's checkpoint.
+- The hook timer of scripts calls `lua_sethook` from another thread, which is formally a data race.

@@ -119,6 +119,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Splits kept a second copy of all data on disk](disk-and-memory/splits-exhaust-disk.md) | Fixed |
 | B | [The log grew without bound while a snapshot could not be written](disk-and-memory/log-grows-while-snapshots-fail.md) | Fixed after 0.4.0 |
 | B | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](disk-and-memory/empty-deltas-on-full-disk.md) | Partly fixed after 0.4.0 |
+| C | [A bulk load makes a healthy cluster refuse reads of several keys](disk-and-memory/bulk-load-refuses-multi-key-reads.md) | Open |
 | C | [A full node refused the default add on an existing counter](disk-and-memory/full-node-refuses-counter-adds.md) | Fixed |
 | C | [The default `max_data_bytes` ignored `memory.high`](disk-and-memory/memory-high-ignored.md) | Fixed |
 
