@@ -25,7 +25,10 @@ Every one of these tests found a bug.
 | Local reads and watches | One rolling upgrade | 4 | 1 |
 | Waits and routing of transactions | 17 recorded rounds with 160,622 requests | 1 | 1 |
 | The second fixes of scripts, `confirm-disks` and exports | 186 exports and 279 scripts | 4 | 3 |
-THIRD_AND_FOURTH
+| The second fixes of deadlines and full disks | Locks under kills and pauses; acknowledged writes on filled disks | 3 | 2 |
+| The second fixes of backups and watches | A rolling upgrade with both command lines; 18 watchers under 23 faults | 1 | 0 |
+
+No independent test has run the fix for the confirmations of proposers, the second fix for chrony, the restore on a link that slows, or the last changes of `hello` and of errors in `node.toml`.
 
 ## Changed tests
 
@@ -34,16 +37,17 @@ THIRD_AND_FOURTH
 | `restored_node_is_rejected_although_its_marker_was_restored_too` | Weaker: it bypassed a refusal that lost a write | As at 0.4.0 again; checked |
 | `conflict_under_once_continues_with_the_derived_id` | Lost the reply of a commit at version 5 | Covered again |
 | `REFUSAL` in `test_lua_library.py` | New since 0.4.0. Every case accepts `C stack overflow` without effect, although one needs it. | Open |
-| Deadlines in `backup_chains.rs` and `snapshots.rs`; a deleted test of measurements; `pause_machine` | Weaker | Tolerances are measured, the test is back, and both kinds of pause run |
+| Deadlines in `backup_chains.rs` and `snapshots.rs`; a deleted test of measurements; `pause_machine` | Weaker | The test is back, and both kinds of pause run; checked. A backup's deadline may still be later than its source's by a measured delay, so those two remain weaker. |
+| `catch_up_fills_disk.py`, `partial_rebuild_exhausts_disk.py` | Deleted without a replacement for their scenarios | Back. They no longer show their bug, but cannot fail. |
 | `dials.rs` | Exempts time probes, by design | Unchanged |
 | `joint_queues.rs` | Lost the parts of 0.4.0 | Covers both forms |
-| The size of a first cursor | Weaker: checked 600 ms later | Bounded at 110 bytes, where 0.4.0 had 30 |
+| The size of a first cursor | Weaker: checked 600 ms later | Bounded at 110 bytes, where 0.4.0 had 30, so it remains weaker |
 | The simulator's check of skipped versions | Stricter than in 0.4.0, but it accepted two finds | Stricter again. It still counts faults on any node. |
 | Local reads in the model check and in `interactions/cluster.rs` | No longer cover the queue of quorum reads | Open |
 | `Cluster::create_scenario` | Its warm-up made one assertion vacuous | Staggered as the tester proposed; not checked again |
 | The history checker's conversion of holds, and all others | As strict or stricter | |
 
-Four reproductions were adapted to a changed interface. A tester judged each of the first three as strict, by running it on 0.4.0 or the old manual too. FOURTH_VERDICT
+Four reproductions were adapted to a changed interface. A tester judged each as strict, by running it on the earlier code or manual too.
 
 | Reproduction | Change |
 |---|---|
@@ -66,4 +70,5 @@ Nobody has reproduced these.
 - A reader's unused `SCAN` cursors can evict those of others. A token with 20,000 prefixes cannot confirm a hold.
 - A retry of `confirm` with the hold's UUID in another case gets `id_mismatch`.
 - `remove_old_chains` counts a chain with missing files among the kept ones. An import in the other `--overwrite` mode leaves the first mode's checkpoint.
+- One outlying measurement of chronyd may disable local reads for hours at long polling intervals.
 - The hook timer of scripts calls `lua_sethook` from another thread, which is formally a data race.
