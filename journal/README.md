@@ -17,7 +17,7 @@ A star marks an open bug without a test that is expected to fail.
 | Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 8 new ones | [go-redis before 9](bugs/redis/go-redis-resends-long-pipeline.md), or [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md)\* (double execution; the real go-redis 9 never ran). That guard refuses one configuration of ioredis\* (regression). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md)\*. | [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md) |
 | Local reads | All 3 known rows, and 1 new one | | |
 | Security | All 5 known rows, and 2 new ones | | |
-| Watches | Both known causes of skipped versions, 3 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s\* | [A cut between members skips versions](bugs/watches/one-way-cut-skips-versions.md)\* (wrong answer). A watch of all keys at the peak\*. Python's watch stays on a cut-off node (not rerun)\*. |
+| Watches | Both known causes of skipped versions, 3 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s\* | [A cut between members skips versions](bugs/watches/one-way-cut-skips-versions.md) (wrong answer). A watch of all keys at the peak\*. Python's watch stays on a cut-off node (not rerun)\*. |
 | Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 6 new ones | [Views keep large values](bugs/transactions/views-keep-large-values.md), [a needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code, and nobody has checked that analysis. [Reads on a disk without room for a snapshot](bugs/disk-and-memory/reads-fill-log-of-full-disk.md)\*. | [A bulk load refuses reads of several keys](bugs/disk-and-memory/bulk-load-refuses-multi-key-reads.md)\* (regression) |
 | Waits of transactions | The hot keys' backlog, and the spreading stall | [Sold-out legs with cancellations](bounded-waits.md)\* | A sudden rush, and the strict pin. Twelve keys\*, mass expiry\*, backups\*. |
 | Failover of transactions | Cut links, long outages and dead relays; 3 new ones | | A slow node\*. A short stall that counts as overload. |

@@ -12,4 +12,4 @@ Found by an independent test of [the fix for a gateway's fault](gateway-fault-sk
 
 - Class: A
 - State: Open
-- Test: None yet
+- Test: `one_way_cut_between_members_ends_the_call_before_a_gap`, an expected failure

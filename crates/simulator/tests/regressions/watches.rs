@@ -276,6 +276,15 @@ fn long_fault_of_the_gateway_or_its_link_ends_the_call_before_a_gap() {
     }
 }
 
+/// A known issue: the replica of node 2 catches up by a copy, and its watch subscribes again within the call.
+#[test]
+#[should_panic(expected = "the call has skipped versions")]
+fn one_way_cut_between_members_ends_the_call_before_a_gap() {
+    let script = [watch_busy_key(2), cut_links(4_000, &[1], &[2], 3_500)];
+    let counters = run_script(pin_leader_to_node_1(), &script);
+    assert_eq!(counters.get_count("sim_watch_gap"), 0, "the call has skipped versions");
+}
+
 #[test]
 fn large_value_for_many_watchers_skips_no_version_of_another_key() {
     let script = [
