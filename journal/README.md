@@ -21,6 +21,7 @@ A star marks an open bug without a test that is expected to fail.
 | Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 6 new ones | [Views keep large values](bugs/transactions/views-keep-large-values.md), [a needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code, and nobody has checked that analysis. [Reads on a disk without room for a snapshot](bugs/disk-and-memory/reads-fill-log-of-full-disk.md)\*. | [A bulk load refuses reads of several keys](bugs/disk-and-memory/bulk-load-refuses-multi-key-reads.md)\* (regression) |
 | Waits of transactions | The hot keys' backlog, and the spreading stall | [Sold-out legs with cancellations](bounded-waits.md)\* | A sudden rush, and the strict pin. Twelve keys\*, mass expiry\*, backups\*. |
 | Failover of transactions | Cut links, long outages and dead relays; 3 new ones | | A slow node\*. A short stall that counts as overload. |
+| Damaged logs | A start that refused a mixed image | [A segment of an erased log passes at an equal position](bugs/storage/segment-of-erased-log.md)\* (a possible loss) | |
 | Other stalls, other promises, and the tests' faults | Format 5 is recorded | | All the rest, including the scripts of `tests/known_issues` that cannot fail |
 
 ## Consensus

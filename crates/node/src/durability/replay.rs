@@ -83,6 +83,8 @@ struct Replay {
     halted: BTreeSet<RangeId>,
     /// The unfinished snapshots, with the position of their first part.
     snapshots: BTreeMap<RangeId, (SnapshotBuilder, LogPosition)>,
+    /// Why the first undecodable image shows that the log is not the one that was written.
+    image_damage: Option<String>,
     deferred: DeferredRecords,
     thread_count: usize,
     record_version: ClusterVersion,
@@ -124,6 +126,7 @@ pub(super) fn replay_directory<F: FileSystem>(
         defects: BTreeMap::new(),
         halted: BTreeSet::new(),
         snapshots: BTreeMap::new(),
+        image_damage: None,
         deferred: DeferredRecords::default(),
         thread_count: data.get_reader_count(),
         record_version: ClusterVersion::V1,
@@ -237,7 +240,9 @@ impl Replay {
                 self.node.context.log.record_batch(batch.position, batch.size);
                 for record in batch.records {
                     self.record_version = record.get_min_version().max(self.record_version);
-                    self.replay_record(batch.position, record)?;
+                    if let Err((id, error)) = self.replay_record(batch.position, record) {
+                        self.reject_image(id, batch.position, &error);
+                    }
                 }
                 batch.error.map_or(Ok(()), Err)?;
             }
@@ -304,7 +309,22 @@ impl Replay {
         }
     }
 
-    fn replay_record(&mut self, position: LogPosition, record: LogRecord) -> Result<(), OpenError> {
+    /// Handles an image of range `id` that cannot be decoded at `position`. The log has a supported format version and
+    /// valid checksums, so the parts are from different images: a segment belongs to another log with equal positions.
+    fn reject_image(&mut self, id: RangeId, position: LogPosition, error: &SnapshotError) {
+        self.image_damage.get_or_insert_with(|| {
+            format!("the image of range {id} at log position {position} is invalid: {error}")
+        });
+        self.snapshots.remove(&id);
+        self.reject_record(id, position);
+    }
+
+    /// Fails with the range whose image `record` makes undecodable.
+    fn replay_record(
+        &mut self,
+        position: LogPosition,
+        record: LogRecord,
+    ) -> Result<(), (RangeId, SnapshotError)> {
         let id = match record {
             LogRecord::Metadata(metadata) => {
                 self.node.context.replay_metadata(*metadata);
@@ -349,7 +369,7 @@ impl Replay {
         }
         match (record, range) {
             (LogRecord::SnapshotPart { part, .. }, _) => {
-                self.add_snapshot_part(id, position, part)?
+                self.add_snapshot_part(id, position, part).map_err(|error| (id, error))?
             }
             (LogRecord::Install { trust, kept, .. }, _) => match self.snapshots.remove(&id) {
                 Some((mut snapshot, first_position)) => {
@@ -358,13 +378,9 @@ impl Replay {
                         self.defects.remove(&id);
                         self.halted.remove(&id);
                     }
-                    ranges.install_snapshot(
-                        snapshot,
-                        trust,
-                        kept,
-                        Some(first_position),
-                        context,
-                    )?;
+                    ranges
+                        .install_snapshot(snapshot, trust, kept, Some(first_position), context)
+                        .map_err(|error| (id, error))?;
                 }
                 None if self.halted.contains(&id) => {}
                 None => self.reject_record(id, position),
@@ -546,12 +562,13 @@ impl Replay {
         }
         // A file is written only after the log up to its position is synced.
         let later_file = files.iter().find(|(_, header)| header.position > summary.last_position.0);
-        let log_damage = summary.damage.clone().or(later_file.map(|(id, header)| {
-            format!(
-                "the log ends at position {}, before position {} of the snapshot of range {id}",
-                summary.last_position, header.position
-            )
-        }));
+        let log_damage =
+            summary.damage.clone().or(self.image_damage).or(later_file.map(|(id, header)| {
+                format!(
+                    "the log ends at position {}, before position {} of the snapshot of range {id}",
+                    summary.last_position, header.position
+                )
+            }));
         Replayed {
             node,
             files,

@@ -604,3 +604,32 @@ fn remnant_of_an_earlier_release_that_may_repeat_a_write_replaces_no_exact_state
         assert_eq!(salvage_key(&only_file, b"key").unwrap(), "2");
     }
 }
+
+/// A segment of another log can have the expected positions, so that one image consists of the parts of two.
+#[test]
+fn undecodable_image_with_valid_checksums_is_log_damage() {
+    let (original, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    drop(Process::initialize(&original, &marker));
+    let data = MemoryFileSystem::new();
+    let (mut log, _) = epochkv_storage::Log::open(data.clone()).unwrap();
+    let mut is_changed = false;
+    for batch in epochkv_storage::read_log(&original).unwrap() {
+        let (position, mut batch) = batch.unwrap();
+        // The address is in the metadata, and then in the image of the configuration range.
+        if !is_changed && let Some(index) = batch.windows(6).rposition(|bytes| bytes == b"host:2") {
+            (batch[index], is_changed) = (0xff, true);
+        }
+        log.append(position, &batch).unwrap();
+    }
+    log.sync().unwrap();
+    drop(log);
+
+    for (boot, lost_count) in [(2, 1), (3, 0)] {
+        let mut process = Process::start(boot, &data, &marker);
+        let statuses = process.node.get_replica_statuses();
+        let replicas = statuses.iter().map(|status| (status.epoch.range.0, status.trust));
+        assert_eq!(Vec::from_iter(replicas), [(1, DiskTrust::Unusable)], "boot {boot}");
+        assert_eq!(process.get_counter("replica_lost"), lost_count, "boot {boot}");
+        process.run_step([]);
+    }
+}
