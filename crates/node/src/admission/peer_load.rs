@@ -17,8 +17,6 @@ pub(super) struct PeerLoad {
     dependencies: SmallVec<[NodeId; 8]>,
     /// The slow peers, each with the time until which it counts as such.
     slow_peers: Vec<(NodeId, u64)>,
-    /// The same time for this node.
-    own_slow_until_us: Option<u64>,
     median_delay_ms: Option<u16>,
     limiting_delay_ms: u16,
 }
@@ -46,18 +44,6 @@ impl PeerLoad {
         self.slow_peers.retain(|&(node, until_us)| now_us < until_us && !is_renewed(node));
         let until_us = now_us + SLOW_HOLD_DURATION_US;
         self.slow_peers.extend(delays_ms.iter().map(|&(node, _)| (node, until_us)));
-    }
-
-    /// Runs at each tick after [`Self::record_delays`], and judges this node as its peers do.
-    pub fn record_own_delay(&mut self, delay_ms: u16, now_us: u64) {
-        let renewed = self.is_slow_delay(delay_ms).then_some(now_us + SLOW_HOLD_DURATION_US);
-        self.own_slow_until_us = renewed.or(self.own_slow_until_us.filter(|&us| now_us < us));
-    }
-
-    /// Iterates over the slow peers, and over `own_id` if this node is slow.
-    pub fn iter_slow_nodes(&self, own_id: NodeId) -> impl Iterator<Item = NodeId> {
-        let own = self.own_slow_until_us.map(|_| own_id);
-        self.slow_peers.iter().map(|&(node, _)| node).chain(own)
     }
 
     /// Returns the highest delay among the peers that this node's requests must not outrun.

@@ -1,7 +1,6 @@
 //! The requests in flight at this node. Each one gets exactly one answer, at the latest at its deadline.
 
 mod configuration_entries;
-mod delegation;
 mod first_use;
 mod generated_ids;
 mod pending;

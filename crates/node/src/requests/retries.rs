@@ -131,8 +131,6 @@ fn is_stalled(
         Location::Local(id) => ranges.find(id).is_none_or(|range| {
             !range.is_serving() && !range.is_switching_for_copy(request_number)
         }),
-        // Another origin's attempt would only wait behind that one's parts.
-        Location::Forwarded(_) if pending.needs_origin() => false,
         // A relay that gave up would drop the late answer, which the origin still takes.
         Location::Forwarded(_) => !matches!(pending.caller, Caller::Peer { .. }),
     }

@@ -186,7 +186,12 @@ impl RequestRouter {
         match admission {
             Ok(()) => {
                 let request_number = self.pending.take_request_number();
-                self.route_request(request_number, pending, ranges, context)
+                match &pending.request {
+                    Request::Transaction(transaction) if !transaction.has_one_key() => {
+                        self.queue_transaction(request_number, pending)
+                    }
+                    _ => self.route_request(request_number, pending, ranges, context),
+                }
             }
             Err(refusal) => self.refuse_request(pending, refusal, context),
         }
@@ -210,9 +215,6 @@ impl RequestRouter {
     ) {
         let now_us = context.get_time_us();
         pending.moved_at_us = now_us;
-        if pending.needs_origin() {
-            return self.route_transaction(request_number, pending, context);
-        }
         let range =
             find_local_range(&pending.request, ranges).and_then(|id| ranges.schedule_request(id));
         let Some(range) = range else {
@@ -312,7 +314,7 @@ impl RequestRouter {
     }
 
     /// Starts an attempt of `pending` by sending it to `node`, the next one on `path`.
-    pub(super) fn send_request(
+    fn send_request(
         &mut self,
         request_number: u64,
         pending: &mut PendingRequest,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use epochkv_consensus::{NodeId, RangeId};
 
 use super::NodeParts;
-use super::proposer::{is_ready, list_proposers, send_proposers};
+use super::proposer::{is_ready, send_proposers};
 use crate::admission::Admission;
 
 /// How long a query is kept. An origin that still waits has repeated it by then.
@@ -26,15 +26,14 @@ impl ProposerQueries {
     }
 
     #[inline]
-    pub fn answer_queries(&mut self, NodeParts { ranges, requests, context }: &mut NodeParts) {
+    pub fn answer_queries(&mut self, NodeParts { ranges, context, .. }: &mut NodeParts) {
         self.0.retain(|&id, queries| {
             let Some(range) = ranges.find(id) else { return false };
             let takes_parts = is_ready(range, context)
                 && Admission::admits_write(range.replica.get_log(), context.get_settings());
             if takes_parts {
                 for (origin, (key, _)) in std::mem::take(queries) {
-                    let nodes = list_proposers(origin, range, requests, context);
-                    send_proposers(origin, key, &nodes, context);
+                    send_proposers(origin, key, range, context);
                 }
             }
             !queries.is_empty()

@@ -8,7 +8,6 @@ use smallvec::SmallVec;
 use crate::context::NodeContext;
 use crate::range::{Range, RangeTable};
 use crate::transactions::NodeParts;
-use crate::transactions::slow_members::omit_slow_members;
 
 /// The count of nearest members that send to a region without one.
 const REMOTE_SENDER_COUNT: usize = 2;
@@ -25,8 +24,6 @@ pub(super) type Senders = SmallVec<[NodeId; MAX_MEMBERS]>;
 pub(super) struct Receivers {
     decisions: FxHashMap<Senders, FxHashMap<NodeId, bool>>,
     decided_at_us: u64,
-    /// As of `decided_at_us`, in ascending order.
-    slow_nodes: Vec<NodeId>,
 }
 
 pub(super) fn list_senders(range: &Range, context: &NodeContext) -> Senders {
@@ -51,12 +48,8 @@ pub(super) fn find_members<'a>(
 }
 
 impl Receivers {
-    pub fn handle_tick(&mut self, NodeParts { requests, context, .. }: &NodeParts) {
-        let now_us = context.get_time_us();
-        let mut slow_nodes = Vec::from_iter(requests.iter_slow_nodes(context.get_own_id()));
-        slow_nodes.sort_unstable();
-        if now_us > self.decided_at_us + DECISION_LIFETIME_US || slow_nodes != self.slow_nodes {
-            self.slow_nodes = slow_nodes;
+    pub fn handle_tick(&mut self, now_us: u64) {
+        if now_us > self.decided_at_us + DECISION_LIFETIME_US {
             (self.decisions, self.decided_at_us) = (FxHashMap::default(), now_us);
         }
     }
@@ -68,12 +61,8 @@ impl Receivers {
         context: &NodeContext,
     ) -> impl FnMut(NodeId) -> bool {
         let decisions = self.decisions.entry(Senders::from_slice(senders)).or_default();
-        let slow_nodes = &self.slow_nodes;
         move |target| {
-            *decisions.entry(target).or_insert_with(|| {
-                is_sender(senders, target, context)
-                    || is_substitute(senders, slow_nodes, target, context)
-            })
+            *decisions.entry(target).or_insert_with(|| is_sender(senders, target, context))
         }
     }
 
@@ -128,18 +117,4 @@ fn is_sender(senders: &[NodeId], target: NodeId, context: &NodeContext) -> bool 
     };
     let own_rank = get_rank(own_id);
     senders.iter().filter(|&&sender| get_rank(sender) < own_rank).count() < REMOTE_SENDER_COUNT
-}
-
-/// Returns whether this node would send to `target` if the `slow_nodes` among `senders` had failed. Those still send, so the
-/// members need not agree on who is slow.
-fn is_substitute(
-    senders: &[NodeId],
-    slow_nodes: &[NodeId],
-    target: NodeId,
-    context: &NodeContext,
-) -> bool {
-    let others = omit_slow_members(senders, slow_nodes.iter().copied());
-    !senders.contains(&target)
-        && others.contains(&context.get_own_id())
-        && is_sender(&others, target, context)
 }
