@@ -1,5 +1,6 @@
 //! Transactions: examples, and a randomized run of the whole protocol against a serial execution.
 
+mod early_votes;
 mod examples;
 mod joint_queues;
 mod lifetimes;

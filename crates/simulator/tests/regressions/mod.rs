@@ -31,6 +31,7 @@ mod scripts;
 mod slow_nodes_in_moves;
 mod splits;
 mod switches;
+mod transaction_chains;
 mod transaction_origin;
 mod transaction_overload;
 mod transaction_recovery;

@@ -14,7 +14,7 @@ use super::transaction_recovery::{BOOKING_MS, Cluster, LEG, RECORD, create_booki
 const BURST_MS: Range<u64> = 21_000..25_000;
 
 /// Returns a put whose vote needs the outcome of each earlier part on its key.
-fn create_conditional_put() -> Operation {
+pub fn create_conditional_put() -> Operation {
     Operation::Put { value: "1".into(), condition: Condition::Present, returns_previous: false }
 }
 
@@ -90,13 +90,24 @@ fn stalled_key_does_not_block_the_other_keys_of_later_transactions() {
 #[test]
 fn queued_parts_cause_no_further_attempt() {
     let cluster = Cluster::new(PinnedProtocol::Timestamp);
-    let write_hot_keys = |index: u64| {
-        let (keys, operation) = ([LEG, RECORD].map(String::from), create_conditional_put());
-        write_keys(BOOKING_MS * 1000 + index * 50, cluster.leg_nodes[0], keys, &operation)
+    let format_key = |index: u64| match index {
+        0 => RECORD.into(),
+        _ => format!("{}/{index}", ["z", "a"][index as usize % 2]),
+    };
+    // Each one deletes the key that its predecessor has created, so no key's limit holds it at the origin.
+    let move_record = |index: u64| {
+        let (value, condition) = ("1".into(), Condition::Absent);
+        let operations = [
+            (format_key(index), Operation::Delete { condition: Condition::Always }),
+            (format_key(index + 1), Operation::Put { value, condition, returns_previous: false }),
+        ];
+        let request = Request::Transaction(create_transaction(index.to_string(), operations));
+        let origin = NodeId(cluster.leg_nodes[0]);
+        (BOOKING_MS * 1000 + index * 50, Action::SendMeasured(origin, request))
     };
     let script = [
         send_put(BOOKING_MS - 500, 1, RECORD, 1),
-        (0..280).map(write_hot_keys).collect(),
+        (0..280).map(move_record).collect(),
         // The counters of the load end with the script.
         create_script(BOOKING_MS + 5_000, Action::RecordEpoch),
     ];

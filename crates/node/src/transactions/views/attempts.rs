@@ -133,10 +133,6 @@ impl AttemptTable {
         self.states.len() + self.decided_states.len()
     }
 
-    pub fn find(&self, attempt: Attempt) -> Option<&AttemptState> {
-        self.states.get(&attempt).or_else(|| self.decided_states.get(&attempt))
-    }
-
     pub fn find_mut(&mut self, attempt: Attempt) -> Option<&mut AttemptState> {
         self.states.get_mut(&attempt).or_else(|| self.decided_states.get_mut(&attempt))
     }

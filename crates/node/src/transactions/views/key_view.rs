@@ -11,12 +11,14 @@ use epochkv_kv::{
 };
 
 use super::attempts::{AttemptState, Holder};
+use super::delays::{DelayHistory, ShortTime};
 use super::receivers::NodeList;
 use super::reports::send_report;
 use super::settlement::{RetainedPart, Schedule};
 use super::waiters::Waiter;
 use super::{ViewId, Views};
-use crate::format::{PartFact, PartId, PartNotice, PartReport, PartStatus};
+use crate::ClusterVersion;
+use crate::format::{PartFact, PartId, PartNotice, PartReport, PartStatus, TransactionMessage};
 use crate::transactions::NodeParts;
 
 /// The most undecided parts that one visit handles, so that a tick does not grow with the backlog of a key.
@@ -41,6 +43,7 @@ pub(super) struct QueuedPart {
     pub is_read_part: bool,
     returns_values: bool,
     stage: ReportStage,
+    pub joined_at: ShortTime,
     /// The replicas of the other keys to which this one sends.
     targets: NodeList,
     /// When this replica has last proposed the outcome, or 0.
@@ -64,6 +67,7 @@ pub(super) struct KeyView {
     /// The key's retained outcomes, in ascending order. Only the coordinator has them.
     pub retained: Vec<RetainedPart>,
     pub schedule: Schedule,
+    pub delays: DelayHistory,
     /// The deadline at the cursor, if the store does not have it yet.
     pub deadline_ms: Option<u64>,
     /// The count of the voting parts whose outcome is unknown.
@@ -76,7 +80,7 @@ pub(super) struct KeyView {
 
 impl KeyView {
     pub fn new(range: RangeId, key: InlineKey, state: ReadResult) -> Self {
-        let (waiters, retained, schedule) = Default::default();
+        let (waiters, retained, schedule, delays) = Default::default();
         let queue = QueueView::new(state);
         Self {
             range,
@@ -85,6 +89,7 @@ impl KeyView {
             waiters,
             retained,
             schedule,
+            delays,
             deadline_ms: None,
             undecided_count: 0,
             undecided_start: 0,
@@ -228,6 +233,7 @@ impl Views {
             count: 1,
             is_read_part: *is_read_part,
             returns_values: *returns_values,
+            joined_at: ShortTime::from_us(parts.context.get_time_us()),
             ..QueuedPart::default()
         };
         let senders = &self.ranges[&view.range].senders;
@@ -254,6 +260,9 @@ impl Views {
         let (has_attempt, outcome) = (part.is_some(), entry.get_logged_outcome());
         let (view, now_us) = (&mut self.views[id], parts.context.get_time_us());
         let position = view.queue.push_entry(number, entry, part);
+        if !has_attempt {
+            view.delays.record_plain_write(ShortTime::from_us(now_us));
+        }
         if let Some((attempt, &QueuedPart { count, .. })) = view.find_voting_part(position) {
             view.undecided_count += usize::from(outcome.is_none());
             let is_coordinator = self.ranges[&view.range].is_coordinator;
@@ -326,11 +335,34 @@ impl Views {
         if !self.views.get(id).is_some_and(|view| view.is_changed) {
             return;
         }
+        let previous_cursor = self.views[id].queue.get_cursor();
         while let Some((position, evaluation)) = self.views[id].queue.evaluate_next_entry() {
+            self.report_delay(id, position, parts);
             self.announce_part(id, position, evaluation.as_deref(), parts);
         }
-        self.views[id].is_changed = false;
+        let view = &mut self.views[id];
+        view.is_changed = false;
+        if view.queue.get_cursor() != previous_cursor {
+            view.delays.record_advance(ShortTime::from_us(parts.context.get_time_us()));
+        }
         self.answer_waiters(id, parts);
+    }
+
+    /// Measures the delay of the entry at `position` if it has just voted, and tells its origin about the key's delays.
+    fn report_delay(&mut self, id: ViewId, position: ViewPosition, parts: &mut NodeParts) {
+        let KeyView { range, queue, delays, .. } = &mut self.views[id];
+        let (entry, context) = (queue.get_entry(position), &mut *parts.context);
+        let attempt = entry.number.attempt;
+        if let Some(part) = entry.data.as_ref().filter(|part| part.stage == ReportStage::Nothing)
+            && entry.vote.is_some()
+            && let now = ShortTime::from_us(context.get_time_us())
+            && let Some(delay) = delays.record_vote(part.joined_at, now)
+            && context.get_cluster_version() >= ClusterVersion::V6
+            && self.receivers.contains(&self.ranges[range].senders, attempt.origin_node, context)
+        {
+            let message = TransactionMessage::KeyDelay { attempt, part_index: part.index, delay };
+            context.send_transaction_message(attempt.origin_node, &message);
+        }
     }
 
     /// Sends the vote and the report of the entry at `position`, as far as they are new. Without an `evaluation`, its origin
