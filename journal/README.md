@@ -190,6 +190,7 @@ A star marks an open bug without a test that is expected to fail.
 - [Tuning at peak load](peak-load-tuning.md)
 - [Runs on separate machines](separate-machines.md)
 - [Bookings on separate machines](bookings-on-separate-machines.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Five replicas of 67 million records](large-nodes.md)
 - [Earlier measurements of the cost of the fixes in 0.3.0](cost-of-fixes.md)
 - [The measurements of release 0.4.0](measurements-0.4.0.md)
