@@ -444,7 +444,7 @@ A state "at 0.3.0" has not been updated since that release;
 | Class | Bug | State |
 |---|---|---|
 | A | [A replica with a dropped frame counted among four usable answers](storage/dropped-frame-in-quorum.md) | Fixed |
-| A | [A segment of an erased log continues the new log](storage/segment-of-erased-log.md) | Partly fixed |
+| A | [A segment of an erased log continues the new log](storage/segment-of-erased-log.md) | Fixed |
 | A | [A snapshot that the log did not vouch for was trusted](storage/snapshot-of-another-log.md) | Upgrade step |
 | A | [A start accepted a cut that also removed the record of the upgrade](storage/truncation-before-upgrade-record.md) | Partly fixed at 0.3.0 |
 | A | [A start accepted a truncated segment](storage/start-on-truncated-segment.md) | Fixed |

@@ -5,6 +5,7 @@
 
 use bytes::{Buf, BufMut};
 
+use super::digest::SegmentDigest;
 use super::synced_position::SYNCED_POSITION_NAME;
 use crate::error::Result;
 use crate::file_system::{FileHandle, FileSystem, pad_to_sector};
@@ -48,18 +49,28 @@ pub(super) struct SegmentHeader {
     pub previous_end: u64,
     /// The position of the last batch before this segment.
     pub previous_position: u64,
+    /// The digest of the preceding segment up to `previous_end`.
+    pub previous_digest: SegmentDigest,
 }
 
 impl SegmentHeader {
     pub fn read(file: &impl FileHandle) -> Result<Option<Self>> {
         let fields = read_header(file, MAGIC)?;
-        Ok(fields.map(|[sequence, salt, first_sequence, previous_end, previous_position]| Self {
-            sequence,
-            salt,
-            first_sequence,
-            previous_end,
-            previous_position,
-        }))
+        Ok(fields.map(
+            |[sequence, salt, first_sequence, previous_end, previous_position, digest]| Self {
+                sequence,
+                salt,
+                first_sequence,
+                previous_end,
+                previous_position,
+                previous_digest: SegmentDigest::from_field(digest),
+            },
+        ))
+    }
+
+    /// Returns the digest of this segment before its first frame.
+    pub fn get_initial_digest(&self) -> SegmentDigest {
+        SegmentDigest::from_field(self.salt)
     }
 
     /// Returns the header of the segment that has the frame header `bytes` at `offset`, without what it says about the
@@ -74,14 +85,16 @@ impl SegmentHeader {
             first_sequence,
             previous_end: UNKNOWN_END,
             previous_position: 0,
+            previous_digest: SegmentDigest::default(),
         };
         let mut headers = (first_sequence..first_sequence.saturating_add(count)).map(create_header);
         headers.find(|header| header.decode_frame_header(offset, bytes).is_some())
     }
 
     pub fn write_and_sync<F: FileSystem>(&self, file: &mut F::File) -> Result<()> {
-        let Self { sequence, salt, first_sequence, previous_end, previous_position } = *self;
-        let fields = [sequence, salt, first_sequence, previous_end, previous_position];
+        let Self { sequence, salt, first_sequence, previous_end, previous_position, .. } = *self;
+        let digest = self.previous_digest.to_field();
+        let fields = [sequence, salt, first_sequence, previous_end, previous_position, digest];
         let mut sector = encode_header(MAGIC, &fields).to_vec();
         pad_to_sector::<F>(&mut sector);
         F::retry_while_full(|| file.write_at(0, &sector))?;
@@ -102,30 +115,33 @@ impl SegmentHeader {
         crc32c::crc32c_append(crc32c::crc32c(&location.to_le_bytes()), fields)
     }
 
-    /// Completes, writes and syncs `frame`: room for the frame header, then encoded batches.
+    /// Completes, writes and syncs `frame`: room for the frame header, then encoded batches. Returns their checksum.
     pub fn write_frame<F: FileSystem>(
         &self,
         file: &mut F::File,
         offset: u64,
         first_sequence: u64,
         frame: &mut Vec<u8>,
-    ) -> Result<()> {
+    ) -> Result<u32> {
         let (header, payload) = frame.split_at_mut(FRAME_HEADER_SIZE);
+        let payload_checksum = crc32c::crc32c(payload);
         let (fields, mut checksum) = header.split_at_mut(FRAME_HEADER_SIZE - size_of::<u32>());
         let mut output = &mut *fields;
         output.put_u64_le(self.salt);
         output.put_u64_le(payload.len() as u64);
         output.put_u64_le(first_sequence);
-        output.put_u32_le(crc32c::crc32c(payload));
+        output.put_u32_le(payload_checksum);
         checksum.put_u32_le(self.compute_frame_checksum(offset, fields));
         pad_to_sector::<F>(frame);
         F::retry_while_full(|| file.write_at(offset, frame))?;
-        file.sync_data()
+        file.sync_data()?;
+        Ok(payload_checksum)
     }
 
     /// Writes and syncs the frame that ends this segment.
     pub fn write_end_frame<F: FileSystem>(&self, file: &mut F::File, offset: u64) -> Result<()> {
-        self.write_frame::<F>(file, offset, self.first_sequence, &mut vec![0; FRAME_HEADER_SIZE])
+        self.write_frame::<F>(file, offset, self.first_sequence, &mut vec![0; FRAME_HEADER_SIZE])?;
+        Ok(())
     }
 
     /// Decodes the start of `bytes`, if it is a frame header of this segment written at `offset`.

@@ -2,8 +2,10 @@
 //!
 //! A sync writes one frame to sectors that hold no synced data, so a torn write can destroy only
 //! that frame. It then records the frame's position in a second file. Recovery drops an invalid last frame
-//! beyond that position as torn; any other invalid frame and any missing frame or segment are damage.
+//! beyond that position as torn; any other invalid frame and any missing frame or segment are damage. So is
+//! a segment whose digest is not the one that its successor or the second file names.
 
+mod digest;
 mod format;
 mod header_repair;
 mod outline;
@@ -25,8 +27,8 @@ pub use pool::SpareSpace;
 use pool::{FilePool, SegmentFile, extend_file};
 use recovery::{Inventory, Tail, create_log_if_absent, read_inventory};
 pub use recovery::{RecoveredBatches, RecoveredLog, read_log};
-use synced_position::SyncedPositionFile;
 pub use synced_position::remove_synced_position;
+use synced_position::{SyncedEnd, SyncedPositionFile};
 
 /// The frame buffer's capacity that is kept after a larger sync.
 const MAX_RETAINED_BUFFER_SIZE: usize = 4 << 20;
@@ -97,11 +99,14 @@ impl<F: FileSystem> Log<F> {
         current_file.sync_data()?;
         file_system.sync_directory()?;
         // Until the next frame overwrites the invalid one, the file must not show it as torn or as unused space.
-        let position = match may_lack_synced_frame {
-            true => position_slots.get_position().min(tail.last_position.saturating_sub(1)),
-            false => tail.last_position,
+        let end = match may_lack_synced_frame {
+            true => SyncedEnd {
+                position: position_slots.get_position().min(tail.last_position.saturating_sub(1)),
+                ..SyncedEnd::default()
+            },
+            false => tail.get_end(),
         };
-        let position_file = SyncedPositionFile::open(&file_system, position_slots, position)?;
+        let position_file = SyncedPositionFile::open(&file_system, position_slots, end)?;
         let mut log = Self {
             pool: FilePool::new(file_system.clone(), unused_files, next_number),
             full_segments: segments,
@@ -200,10 +205,18 @@ impl<F: FileSystem> Log<F> {
             self.current_file.sync_data()?;
         }
         let header = self.current.header;
-        header.write_frame::<F>(&mut self.current_file, offset, first_sequence, &mut self.frame)?;
-        self.position_file.write_position(self.last_appended_position)?;
+        let digest =
+            if self.is_current_empty() { header.get_initial_digest() } else { self.tail.digest };
+        let checksum = header.write_frame::<F>(
+            &mut self.current_file,
+            offset,
+            first_sequence,
+            &mut self.frame,
+        )?;
         self.tail.offset += size as u64;
         self.tail.last_position = self.last_appended_position;
+        self.tail.digest = digest.add_frame(checksum);
+        self.position_file.write_position(self.tail.get_end())?;
         self.current.file.size = self.current.file.size.max(self.tail.offset);
         self.frame.truncate(FRAME_HEADER_SIZE);
         self.frame.shrink_to(MAX_RETAINED_BUFFER_SIZE);
@@ -219,6 +232,7 @@ impl<F: FileSystem> Log<F> {
             first_sequence: self.tail.first_sequence,
             previous_end: self.tail.offset,
             previous_position: self.tail.last_position,
+            previous_digest: self.tail.digest,
         };
         // The zeros of a new file are not synced yet.
         extend_file::<F>(&mut handle, F::SECTOR_SIZE as u64)?;

@@ -1,6 +1,7 @@
 //! Reading the frames of one segment.
 
 use super::Segment;
+use super::digest::SegmentDigest;
 use super::format::{FRAME_HEADER_SIZE, SegmentHeader, decode_batches, format_name};
 use crate::StorageError;
 use crate::error::Result;
@@ -34,13 +35,21 @@ pub(super) struct SegmentReader<F: FileSystem> {
     header: SegmentHeader,
     /// The offset of the next frame.
     pub offset: u64,
+    /// The digest up to `offset`. It is unknown after [`Self::skip_to_offset`].
+    pub digest: SegmentDigest,
 }
 
 impl<F: FileSystem> SegmentReader<F> {
     pub fn open(file_system: &F, segment: &Segment) -> Result<Self> {
         let file = file_system.open_file(&format_name(segment.file.number), Caching::Buffered)?;
         let file_size = file.get_size()?;
-        Ok(Self { file, file_size, header: segment.header, offset: F::SECTOR_SIZE as u64 })
+        let (header, digest) = (segment.header, segment.header.get_initial_digest());
+        Ok(Self { file, file_size, header, offset: F::SECTOR_SIZE as u64, digest })
+    }
+
+    /// Continues at `offset`, after an invalid frame.
+    pub fn skip_to_offset(&mut self, offset: u64) {
+        (self.offset, self.digest) = (offset, SegmentDigest::default());
     }
 
     /// Returns up to `size` bytes; fewer at the end of the file.
@@ -68,6 +77,9 @@ impl<F: FileSystem> SegmentReader<F> {
         let batches = decode_batches(&payload).ok_or_else(|| self.describe_damage("malformed"))?;
         self.offset =
             (payload_offset + header.payload_size).next_multiple_of(F::SECTOR_SIZE as u64);
+        if !batches.is_empty() {
+            self.digest = self.digest.add_frame(header.payload_checksum);
+        }
         Ok(Some(Frame { first_sequence: header.first_sequence, batches }))
     }
 

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::Segment;
+use super::digest::SegmentDigest;
 use super::format::{
     ERASURE_SENTINEL_NAME, SegmentHeader, TEMPORARY_NAME, format_name, parse_name,
 };
@@ -10,7 +11,9 @@ use super::header_repair::repair_segment;
 use super::outline::LogOutline;
 use super::pool::{SegmentFile, create_zeroed_file};
 use super::reader::{SegmentReader, TailContent};
-use super::synced_position::{PositionSlots, SYNCED_POSITION_NAME, remove_synced_position};
+use super::synced_position::{
+    PositionSlots, SYNCED_POSITION_NAME, SyncedEnd, remove_synced_position,
+};
 use crate::StorageError;
 use crate::error::Result;
 use crate::file_system::{Caching, FileHandle, FileSystem};
@@ -41,6 +44,8 @@ pub(super) struct Inventory {
     tail_damage: Option<StorageError>,
     /// The newest segment has an invalid frame before `tail`.
     frame_damage: Option<StorageError>,
+    /// The newest segment reaches the synced position with other content than `position_slots` name.
+    has_foreign_tail: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,8 +53,16 @@ pub(super) struct Tail {
     /// The offset of the next frame in the newest segment.
     pub offset: u64,
     pub last_position: u64,
+    /// The digest of the segment that has `last_position`. That is the predecessor while the newest one is empty.
+    pub digest: SegmentDigest,
     /// The oldest segment that recovery needs.
     pub first_sequence: u64,
+}
+
+impl Tail {
+    pub fn get_end(&self) -> SyncedEnd {
+        SyncedEnd { position: self.last_position, digest: self.digest }
+    }
 }
 
 impl Inventory {
@@ -63,10 +76,18 @@ impl Inventory {
 
     /// Finds the end of the last valid frame of `newest`.
     fn find_tail<F: FileSystem>(&mut self, file_system: &F, newest: &Segment) -> Result<()> {
-        let SegmentHeader { sequence, first_sequence, previous_position, .. } = newest.header;
+        let SegmentHeader { sequence, first_sequence, previous_position, previous_digest, .. } =
+            newest.header;
         let mut reader = SegmentReader::open(file_system, newest)?;
-        self.tail =
-            Tail { offset: reader.offset, last_position: previous_position, first_sequence };
+        self.advance_tail(
+            previous_position,
+            Tail {
+                offset: reader.offset,
+                last_position: previous_position,
+                digest: previous_digest,
+                first_sequence,
+            },
+        );
         let mut preceding_position = previous_position;
         loop {
             if let Some(frame) = reader.read_frame()? {
@@ -75,10 +96,13 @@ impl Inventory {
                 };
                 let first_sequence = frame.first_sequence;
                 preceding_position = self.tail.last_position;
-                self.tail = Tail { offset: reader.offset, last_position, first_sequence };
+                let (offset, digest) = (reader.offset, reader.digest);
+                let tail = Tail { offset, last_position, digest, first_sequence };
+                self.advance_tail(frame.batches[0].0, tail);
             } else if let Some(offset) = reader.find_later_frame()? {
                 self.frame_damage.get_or_insert(reader.describe_damage("corrupt"));
-                (reader.offset, self.tail.offset) = (offset, offset);
+                reader.skip_to_offset(offset);
+                self.tail.offset = offset;
             } else {
                 let content = reader.inspect_tail()?;
                 self.is_truncated = reader.is_truncated()?;
@@ -95,19 +119,32 @@ impl Inventory {
         }
     }
 
+    /// Moves the tail past the batches from `first_position` on, and compares it with the synced end if that is among them.
+    fn advance_tail(&mut self, first_position: u64, tail: Tail) {
+        self.tail = tail;
+        self.has_foreign_tail |= self.position_slots.find_latest_end().is_some_and(|end| {
+            (first_position..=tail.last_position).contains(&end.position)
+                && end.digest.contradicts_digest(tail.digest)
+        });
+    }
+
     /// Returns whether the last frame is invalid, and `position_slots` do not show that it is torn.
     pub fn may_lack_synced_frame(&self) -> bool {
         self.has_invalid_last_frame && !self.position_slots.is_synced_end(self.tail.last_position)
     }
 
-    /// Returns an error if the log ends before a batch that it has synced.
+    /// Returns an error if the log ends before a batch that it has synced, or has another batch in its place.
     fn check_synced_position(&self) -> Result<()> {
         let (actual, expected) = (self.tail.last_position, self.position_slots.get_position());
-        if actual >= expected {
+        let reason = if actual < expected {
+            format!("it ends at position {actual}, but was synced up to position {expected}")
+        } else if self.has_foreign_tail {
+            format!(
+                "its newest segment differs from the one that was synced up to position {expected}"
+            )
+        } else {
             return Ok(());
-        }
-        let reason =
-            format!("it ends at position {actual}, but was synced up to position {expected}");
+        };
         Err(StorageError::from_damage(LOG_NAME, reason))
     }
 
@@ -209,6 +246,7 @@ pub(super) fn create_log_if_absent<F: FileSystem>(file_system: &F) -> Result<()>
         first_sequence: 0,
         previous_end: 0,
         previous_position: 0,
+        previous_digest: SegmentDigest::default(),
     };
     header.write_and_sync::<F>(&mut file)?;
     file_system.rename_file(TEMPORARY_NAME, &format_name(0))
@@ -226,6 +264,8 @@ pub struct RecoveredBatches<F: FileSystem> {
     current: Option<(SegmentReader<F>, u64)>,
     batches: std::vec::IntoIter<(u64, Vec<u8>)>,
     last_position: u64,
+    /// The digest of the current or last segment, as far as it has been read.
+    digest: SegmentDigest,
     tail_damage: Option<StorageError>,
     /// The oldest segment that the latest truncation has kept.
     first_sequence: u64,
@@ -249,6 +289,7 @@ impl<F: FileSystem> RecoveredBatches<F> {
             current: None,
             batches: Default::default(),
             last_position: 0,
+            digest: SegmentDigest::default(),
             tail_damage: inventory.tail_damage.take(),
             first_sequence: inventory.tail.first_sequence,
             has_read_truncation: false,
@@ -282,8 +323,9 @@ impl<F: FileSystem> RecoveredBatches<F> {
                     .read_frame()
                     .and_then(|frame| frame.ok_or_else(|| reader.describe_damage("corrupt")));
                 if frame.is_err() {
-                    reader.offset = reader.find_later_frame().ok().flatten().unwrap_or(*end);
+                    reader.skip_to_offset(reader.find_later_frame().ok().flatten().unwrap_or(*end));
                 }
+                self.digest = reader.digest;
                 let frame = frame?;
                 self.has_read_truncation |=
                     !self.has_failed && frame.first_sequence >= self.first_sequence;
@@ -294,6 +336,7 @@ impl<F: FileSystem> RecoveredBatches<F> {
             } else if let Some((segment, end)) = self.segments.pop_front() {
                 let sequence = segment.header.sequence;
                 let expected = std::mem::replace(&mut self.expected_sequence, sequence + 1);
+                let previous_digest = std::mem::take(&mut self.digest);
                 self.current = Some((SegmentReader::open(&self.file_system, &segment)?, end));
                 if sequence != expected {
                     return Err(describe_missing_segment(expected.min(sequence)));
@@ -303,6 +346,12 @@ impl<F: FileSystem> RecoveredBatches<F> {
                 if actual != 0 && actual != expected {
                     let reason = format!(
                         "segment {sequence} follows position {expected}, but its predecessor ends at {actual}"
+                    );
+                    return Err(StorageError::from_damage(LOG_NAME, reason));
+                }
+                if previous_digest.contradicts_digest(segment.header.previous_digest) {
+                    let reason = format!(
+                        "segment {sequence} was written after other content than its predecessor has up to position {actual}"
                     );
                     return Err(StorageError::from_damage(LOG_NAME, reason));
                 }
