@@ -40,3 +40,24 @@ so the operator says it once, with `--take-over`. Until then the timer fails, wh
 Weights by rank, such as 2, 0 and −2 for three keys, would miss an absent middle part. With `n` − 1 for the lowest key and −1 for the others, no proper subset cancels.
 The flag that makes a part count replaces a byte in its list of other keys that was always 0, so messages keep their layout and size. With an additional byte,
 the simulated overload test, which charges CPU time per byte, had a goodput of 1,602 bookings/s against its limit of 1,800. An attempt that started just before the rise to version 6 does not count.
+
+### Why a salvage cannot repair them
+
+Keys `a` and `b` are in ranges without a common node.
+
+1. One transaction writes `a` = A0 and `b` = B0.
+2. The nodes of `a` are copied.
+3. Another transaction writes `a` = A1 and `b` = B1.
+4. The nodes of `b` make a checkpoint, reuse their log segments, and are copied.
+
+The whole states are (A0, B0), (A1, B1) and the empty one. The copies have A0 and B1. A1 was never on the first nodes before their copy, and never on the second ones at all. B0 is overwritten. Request records have only
+hashes of them. So no program can compute a whole state with any key, and since a salvage does not know which keys a forgotten transaction had, that holds for all keys. A range that has lost its majority is the same
+case, which 0.4.0 already excluded: its surviving copy is the older moment.
+
+| Option | Result |
+|---|---|
+| Return the later ranges to the earlier moment from their logs | Not built. It works only if no checkpoint lies between the copies, and discards acknowledged writes that the directories have. |
+| Keep the replaced values, or every part on every key's range | Copies can be any time apart, so nothing could ever be dropped. |
+| Leave out the affected keys | They are unknown once the outcomes are forgotten, and a transaction without one of its keys is partial too. |
+| Refuse the restore even with `--accept-data-loss` | It would withhold the only copy of the data from an operator who has accepted a loss. |
+| **Refuse by default, and name the partial transactions in the refusal and in the option's help** | Chosen. Both used to speak only of lost writes. |

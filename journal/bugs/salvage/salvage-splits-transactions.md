@@ -6,7 +6,8 @@
 
 **Cause.** Each range was judged alone, and the queues were resolved as if all ranges had stopped together.
 
-**Fix.** Each range keeps a checksum of its applied parts, and the checksums of whole transactions cancel. Otherwise every key is incomplete. See [the design](../../one-history.md).
+**Fix.** Each range keeps a checksum of its applied parts, and the checksums of whole transactions cancel. Otherwise every key is incomplete, and `restore` refuses the backup.
+With `--accept-data-loss` it restores the parts, because [no whole state can be computed](../../one-history.md#why-a-salvage-cannot-repair-them).
 
 **Cost.** One hash of 24 bytes per drained part. Directories from below cluster version 6 that have had transactions on several ranges need `--latest-directories` for status 0.
 

@@ -29,7 +29,7 @@ impl RestoreOptions {
         let mut causes = Vec::new();
         if !gaps.incomplete_keys.is_empty() && !self.accepts_data_loss {
             causes.push(format!(
-                "the backup may lack acknowledged writes in {} that `restore --dry-run` lists: salvage again with more directories, or pass --accept-data-loss",
+                "the backup may lack acknowledged writes in {} that `restore --dry-run` lists, so transactions with those keys can be partial: salvage again with more directories, or pass --accept-data-loss",
                 format_count(gaps.incomplete_keys.len(), "key interval")
             ));
         }

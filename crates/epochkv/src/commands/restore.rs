@@ -33,7 +33,7 @@ pub struct RestoreArguments {
     /// Required if the backup may lack request records: a UTC time between the source's last write and now, such as 2027-01-31T12:00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_unix_ms)]
     expire_ids_before: Option<u64>,
-    /// Restore a salvage that may lack acknowledged writes
+    /// Restore a salvage that may lack acknowledged writes, including parts of transactions
     #[arg(long)]
     accept_data_loss: bool,
 }
