@@ -16,7 +16,7 @@ retransmission. That limits it to one per round trip of the channel, without a t
 
 The first message of a session is never retransmitted: a source that has timed out would open the session again, and the gateway would take the new items for duplicates.
 
-A replica that a switch leaves out still counts as failed, however short its stall was. It continues from a copy, which has no intermediate versions.
+A replica that a switch leaves out still counts as failed, however short its stall was. It continues from a copy, which has no intermediate versions, so it [ends the call](bugs/watches/one-way-cut-skips-versions.md).
 
 ## The end of a session ends the call
 
@@ -32,4 +32,5 @@ Retransmission covers only faults that are shorter than a session's timeouts. Af
 
 It accepted a skipped version after any new subscription on the watcher's node, so it could not see these bugs. It now also requires an overflow, or a cause that it observes itself:
 a stopped member or a change of voters of the key's range, or injected faults that last a second, on any node. These count only if a replica has ended a subscription, never for the end of a session.
+From cluster version 6 on, the only such cause is that a member has left the key's range.
 Overflows are counted per node, and not per watch. A skip after a deletion needs such a cause too, or a purge. Drawn runs have faults nearly all the time, so the scripted schedules count every event.

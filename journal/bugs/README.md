@@ -494,7 +494,7 @@ A state "at 0.3.0" has not been updated since that release;
 
 | Class | Bug | State |
 |---|---|---|
-| A | [A one-way cut between two members skips versions within a call](watches/one-way-cut-skips-versions.md) | Open |
+| A | [A one-way cut between two members skips versions within a call](watches/one-way-cut-skips-versions.md) | Fixed |
 | A | [A watch skipped versions after a fault of its own node](watches/gateway-fault-skips-versions.md) | Fixed |
 | A | [One large value for many watchers made a watcher of another key skip versions](watches/large-value-overflows-other-watchers.md) | Fixed |
 | B | [Stalled watchers blocked the reading watchers of their connection](watches/stalled-watchers-block-their-connection.md) | Fixed |

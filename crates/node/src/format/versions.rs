@@ -109,9 +109,11 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
 
 impl VersionedContent for WatchContent {
     fn get_min_version(&self) -> ClusterVersion {
-        let is_restarts = |(_, item): &(_, FeedItem)| matches!(item, FeedItem::Restarts(_));
+        let needs_version_6 = |(_, item): &(_, FeedItem)| {
+            matches!(item, FeedItem::Restarts(_) | FeedItem::Interrupted)
+        };
         match self {
-            Self::Items { items, .. } if items.iter().any(is_restarts) => ClusterVersion::V6,
+            Self::Items { items, .. } if items.iter().any(needs_version_6) => ClusterVersion::V6,
             Self::Items { .. }
             | Self::Commands { .. }
             | Self::Reset(_)

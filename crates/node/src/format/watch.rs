@@ -77,6 +77,9 @@ pub(crate) enum FeedItem {
     CaughtUp { keys: KeyInterval },
     /// Since cluster version 6: the restarts of the range with the target's first key. It precedes that key's `Started`.
     Restarts(Option<RestartHistory>),
+    /// Since cluster version 6: the replica has stopped getting the versions of live keys, and has not moved. A new
+    /// subscription would skip versions, so the watch fails.
+    Interrupted,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -136,7 +139,7 @@ impl FeedItem {
             | Self::Ended { keys, .. }
             | Self::CaughtUp { keys } => get_keys_size(keys),
             Self::Restarts(history) => history.as_ref().map_or(0, RestartHistory::get_size),
-            Self::Purged(_) | Self::Unreached(_) => 0,
+            Self::Purged(_) | Self::Unreached(_) | Self::Interrupted => 0,
         };
         size_of::<(FeedId, Self)>() + content_size
     }

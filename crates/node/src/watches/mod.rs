@@ -109,7 +109,12 @@ impl Watches {
                     let (has_commands, transport) = (!commands.is_empty(), &mut self.transport);
                     if self.source.accept_message(session, counts, has_commands, transport, parts) {
                         for (feed, command) in commands {
-                            self.source.handle_command((sender, feed), command, parts.ranges);
+                            self.source.handle_command(
+                                (sender, feed),
+                                command,
+                                parts.ranges,
+                                parts.context,
+                            );
                         }
                     }
                 }
@@ -155,7 +160,7 @@ impl Watches {
         context: &mut NodeContext,
     ) {
         self.source.forward_changes(ranges, context);
-        self.source.divide_subscriptions(id, parts, ranges);
+        self.source.divide_subscriptions(id, parts, ranges, context);
     }
 
     pub fn get_status(&self) -> WatchStatus {

@@ -1,11 +1,12 @@
-//! Checks that each skipped version has a documented cause: the watcher has fallen behind, or a replica has failed or moved.
+//! Checks that each skipped version has a documented cause: the watcher has fallen behind, or a replica has moved. Below
+//! cluster version 6, the failure of a replica is a cause too.
 //!
 //! Failures and moves are taken from the injected faults and the observed epochs, and not from what the watch reports.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use epochkv_consensus::{BootId, Epoch, KeyInterval, NodeId, RangeId};
+use epochkv_consensus::{BootId, Epoch, KeyInterval, Member, NodeId, RangeId};
 
 use crate::machine::get_machine_index;
 use crate::monitor::is_same_chain;
@@ -28,6 +29,8 @@ pub(super) struct Gap {
     /// A replica has ended a subscription of the call's gateway, which no fault of the gateway or of its session does.
     pub has_ended_subscription: bool,
     pub has_fallen_behind: bool,
+    /// The call began below cluster version 6.
+    pub may_survive_failure: bool,
 }
 
 #[derive(Debug, Default)]
@@ -35,6 +38,8 @@ pub(super) struct GapChecker {
     pub gaps: Vec<Gap>,
     /// The time at which each failure or move was observed, and the keys that it can affect.
     failures: Vec<(u64, KeyInterval)>,
+    /// The same for only the moves.
+    moves: Vec<(u64, KeyInterval)>,
     observed_at_us: u64,
     /// The last observation before which no fault was active.
     faultless_at_us: u64,
@@ -75,6 +80,14 @@ impl GapChecker {
             if self.epochs.iter().any(|old| is_same_chain(old, new) && is_affected(old)) {
                 self.failures.push((now_us, new.interval.clone()));
             }
+            let has_left = |member: &Member| new.find_member(member.node).is_none();
+            if self
+                .epochs
+                .iter()
+                .any(|old| is_same_chain(old, new) && old.members.iter().any(has_left))
+            {
+                self.moves.push((now_us, new.interval.clone()));
+            }
         }
         if now_us >= self.faultless_at_us + MIN_FAILURE_US {
             self.failures.push((now_us, KeyInterval::default()));
@@ -87,12 +100,12 @@ impl GapChecker {
         self.gaps.iter().find(|gap| {
             let start_us = gap.call_start_us.saturating_sub(MAX_RECOVERY_US);
             let times_us = start_us..=gap.time_us + MAX_OBSERVATION_DELAY_US;
-            let has_failure = self
-                .failures
+            let causes = if gap.may_survive_failure { &self.failures } else { &self.moves };
+            let has_cause = causes
                 .iter()
                 .any(|(time_us, keys)| times_us.contains(time_us) && keys.contains(&gap.key));
             !(gap.has_fallen_behind
-                || gap.has_ended_subscription && has_failure
+                || gap.has_ended_subscription && has_cause
                 || gap.follows_deletion && has_purge)
         })
     }

@@ -12,7 +12,8 @@ use epochkv_consensus::{BootId, NodeId};
 use epochkv_history_checker::Event;
 use epochkv_kv::ReadResult;
 use epochkv_node::{
-    Request, Response, WatchCommand, WatchError, WatchRequest, WatchTarget, WatchUpdate,
+    ClusterVersion, Request, Response, WatchCommand, WatchError, WatchRequest, WatchTarget,
+    WatchUpdate,
 };
 
 use self::gaps::{Gap, GapChecker};
@@ -67,6 +68,8 @@ struct Call {
     /// The latest states that any watcher had been sent at the start.
     earlier_states: KeyStates,
     start_us: u64,
+    /// That of the gateway at the start.
+    cluster_version: ClusterVersion,
     /// The result of [`Simulation::count_gap_causes`] at the start.
     cause_counts: [u64; 3],
     next_update_bytes: usize,
@@ -217,6 +220,7 @@ impl Simulation {
             is_caught_up: false,
             earlier_states: self.watchers.latest_states.clone(),
             start_us: self.get_time_us(),
+            cluster_version: self.get_process(machine_index).node.get_cluster_version(),
             cause_counts: self.count_gap_causes(machine_index),
             next_update_bytes: 0,
         };
@@ -339,7 +343,7 @@ impl Simulation {
             let is_never_deleted = |key: &Bytes| workload.is_written_once(key);
             mirror.check_coverage(&keys, &call.earlier_states, is_never_deleted)?;
         }
-        let Call { machine_index, start_us, cause_counts, .. } = *call;
+        let Call { machine_index, start_us, cluster_version, cause_counts, .. } = *call;
         // A gap after a value needs a cause that explains all others too.
         if let Some((key, follows_deletion)) = skipped_keys.into_iter().min_by_key(|gap| gap.1) {
             self.counters.add_count("sim_watch_gap", u64::from(!follows_deletion));
@@ -352,6 +356,7 @@ impl Simulation {
                 time_us: now_us,
                 follows_deletion,
                 has_ended_subscription,
+                may_survive_failure: cluster_version < ClusterVersion::V6,
                 has_fallen_behind: has_gateway_overflow
                     || (has_ended_subscription && has_source_overflow),
             };
@@ -394,7 +399,7 @@ impl Simulation {
         if let Some(gap) = self.watchers.gap_checker.find_unexplained_gap(has_purge) {
             let (key, time_us) = (&gap.key, gap.time_us);
             let message = format!(
-                "a version of {key:?} is missing at {time_us} us, without a failure or a move"
+                "a version of {key:?} is missing at {time_us} us, without a documented cause"
             );
             return Err(self.create_failure(FailureKind::History, message));
         }

@@ -276,13 +276,27 @@ fn long_fault_of_the_gateway_or_its_link_ends_the_call_before_a_gap() {
     }
 }
 
-/// A known issue: the replica of node 2 catches up by a copy, and its watch subscribes again within the call.
+/// A switch leaves out one or both ends of the link, which then catch up by a copy.
 #[test]
-#[should_panic(expected = "the call has skipped versions")]
 fn one_way_cut_between_members_ends_the_call_before_a_gap() {
-    let script = [watch_busy_key(2), cut_links(4_000, &[1], &[2], 3_500)];
-    let counters = run_script(pin_leader_to_node_1(), &script);
-    assert_eq!(counters.get_count("sim_watch_gap"), 0, "the call has skipped versions");
+    for protocol in [pin_leader_to_node_1(), PinnedProtocol::Dependency, PinnedProtocol::Timestamp]
+    {
+        let mut interruption_count = 0;
+        for (sender, receiver) in [(1, 2), (2, 1)] {
+            let create_scenario = |node| {
+                let script =
+                    [watch_busy_key(node), cut_links(4_000, &[sender], &[receiver], 3_500)];
+                create_idle_scenario(protocol.clone(), &script)
+            };
+            for node in [1, 2] {
+                let counters = run_passing_scenario(create_scenario(node)).load_counters;
+                assert_eq!(counters.get_count("sim_watch_gap"), 0, "the call has skipped versions");
+                interruption_count += counters.get_count("watch_interrupted");
+            }
+            assert_every_version_arrives(create_scenario(3));
+        }
+        assert_ne!(interruption_count, 0, "{protocol:?}");
+    }
 }
 
 #[test]

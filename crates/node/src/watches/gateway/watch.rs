@@ -224,9 +224,9 @@ impl Watch {
                 Some(FeedItem::Changes { changes, .. }) => {
                     size + changes.len() <= self.max_update_bytes
                 }
-                Some(_) => true,
                 // It can end the watch, so the earlier changes get an update of their own.
-                None => chunks.is_empty(),
+                Some(FeedItem::Interrupted) | None => chunks.is_empty(),
+                Some(_) => true,
             })
         {
             size += item.as_ref().map_or(0, FeedItem::get_size);
@@ -331,6 +331,10 @@ impl Watch {
                 }
                 self.segments.update_keys(&keys, |segment| segment.remove_source(now_us));
                 self.schedule_attempt(now_us);
+            }
+            FeedItem::Interrupted => {
+                context.count_event("watch_interrupted");
+                return Err(Refusal::Unavailable.into());
             }
             FeedItem::Restarts(history) => self.adopt_restarts(history.as_ref())?,
             FeedItem::Purged(range) => {

@@ -34,7 +34,7 @@ use crate::range::RangeTable;
 use crate::requests::{Caller, InternalResponse};
 use crate::state_events::WatchedChange;
 use crate::transactions::NodeParts;
-use crate::{CopyRequest, Request, Response};
+use crate::{ClusterVersion, CopyRequest, Request, Response};
 
 /// Further subscriptions end at once, so their gateways try other replicas.
 const MAX_SUBSCRIPTION_COUNT: usize = 500_000;
@@ -174,12 +174,19 @@ impl Source {
         }
     }
 
-    pub fn handle_command(&mut self, feed: FeedKey, command: FeedCommand, ranges: &mut RangeTable) {
+    pub fn handle_command(
+        &mut self,
+        feed: FeedKey,
+        command: FeedCommand,
+        ranges: &mut RangeTable,
+        context: &NodeContext,
+    ) {
         match command {
             FeedCommand::Subscribe { target, keys, position } => {
                 let mut remainder = Some(keys);
                 while let Some(keys) = remainder {
-                    remainder = self.subscribe_to_range(feed, &target, keys, position, ranges);
+                    remainder =
+                        self.subscribe_to_range(feed, &target, keys, position, ranges, context);
                 }
             }
             FeedCommand::Grant(size) => {
@@ -198,6 +205,7 @@ impl Source {
         keys: KeyInterval,
         position: Option<WatchPosition>,
         ranges: &mut RangeTable,
+        context: &NodeContext,
     ) -> Option<KeyInterval> {
         let range = ranges.find_id_by_key(&keys.start).and_then(|id| ranges.find(id));
         let Some(range) = range.filter(|range| {
@@ -216,7 +224,7 @@ impl Source {
             stage: Stage::Confirming { position, read_token: None },
             live_keys: None,
         };
-        let subscription_id = self.insert_subscription(subscription, ranges);
+        let subscription_id = self.insert_subscription(subscription, ranges, context);
         self.ranges.entry(id).or_default().confirming_ids.push(subscription_id);
         self.unread_ranges.insert(id);
         find_remainder(&keys, interval.end)
@@ -226,10 +234,11 @@ impl Source {
         &mut self,
         subscription: Subscription,
         ranges: &mut RangeTable,
+        context: &NodeContext,
     ) -> usize {
         // The range's other subscriptions then belong to a replica that this one has replaced.
         if find_watched_store(subscription.range, ranges).is_none() {
-            self.end_range(subscription.range, ranges);
+            self.end_range(subscription.range, ranges, context);
         }
         let id = self.subscriptions.vacant_key();
         let range = ranges.find_mut(subscription.range).expect("a new subscription has a replica");
@@ -267,6 +276,22 @@ impl Source {
         self.sessions.push_item(feed, FeedItem::Ended { keys, route });
     }
 
+    /// Reports the end of `keys`, whose replica has missed versions for another reason than a move.
+    fn report_interruption(
+        &mut self,
+        feed: FeedKey,
+        keys: KeyInterval,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) {
+        match context.get_cluster_version() >= ClusterVersion::V6 {
+            true => self.sessions.push_item(feed, FeedItem::Interrupted),
+            false => self.report_end(feed, keys, ranges),
+        }
+    }
+
+    /// Makes the gateway subscribe again within its call. That skips versions of the live keys, so there must be none, or
+    /// the watcher must have fallen behind, or the replica must have moved.
     fn end_subscription(&mut self, id: usize, ranges: &mut RangeTable) {
         let Subscription { feed, keys, .. } = self.remove_subscription(id, ranges);
         self.report_end(feed, keys, ranges);
@@ -276,9 +301,16 @@ impl Source {
         self.ranges.get(&range).into_iter().flat_map(|watched| watched.index.iter_ids()).collect()
     }
 
-    fn end_range(&mut self, range: RangeId, ranges: &mut RangeTable) {
+    /// Ends the subscriptions of a replica that no longer reports every change.
+    fn end_range(&mut self, range: RangeId, ranges: &mut RangeTable, context: &NodeContext) {
         for id in self.list_subscription_ids(range) {
-            self.end_subscription(id, ranges);
+            let subscription = &self.subscriptions[id];
+            if subscription.live_keys.is_none() || subscription.has_moved(ranges, context) {
+                self.end_subscription(id, ranges);
+            } else {
+                let Subscription { feed, keys, .. } = self.remove_subscription(id, ranges);
+                self.report_interruption(feed, keys, ranges, context);
+            }
         }
     }
 
@@ -301,6 +333,7 @@ impl Source {
         id: RangeId,
         parts: &[RangeId],
         ranges: &mut RangeTable,
+        context: &NodeContext,
     ) {
         let ids = self.list_subscription_ids(id).into_iter();
         let subscriptions = Vec::from_iter(
@@ -308,7 +341,7 @@ impl Source {
         );
         for (awaited_ends, Subscription { feed, target, keys, live_keys, .. }) in subscriptions {
             let mut remainder = Some(keys);
-            // A part that is missing here has arrived as a snapshot. The keys from there on get new subscriptions.
+            // A part that is missing here has arrived as a snapshot. The subscription ends from there on.
             while let Some(keys) = &remainder
                 && let Some(range) =
                     ranges.find_id_by_key(&keys.start).filter(|id| parts.contains(id))
@@ -328,10 +361,16 @@ impl Source {
                     stage: Stage::Live,
                     live_keys,
                 };
-                let id = self.insert_subscription(subscription, ranges);
+                let id = self.insert_subscription(subscription, ranges, context);
                 self.awaited_ends.extend(part_ends.map(|ends| (id, ends)));
             }
-            remainder.into_iter().for_each(|keys| self.report_end(feed, keys, ranges));
+            match remainder {
+                Some(keys) if live_keys.is_some_and(|live| live.overlaps(&keys)) => {
+                    self.report_interruption(feed, keys, ranges, context)
+                }
+                Some(keys) => self.report_end(feed, keys, ranges),
+                None => {}
+            }
         }
     }
 
@@ -458,6 +497,16 @@ impl Source {
 }
 
 impl Subscription {
+    /// Returns whether this node is no longer a member of the range. A range that was split has not moved.
+    fn has_moved(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
+        match ranges.find(self.range) {
+            Some(range) => !range.get_role().is_member(),
+            None => context.find_route(&self.keys.start).is_some_and(|route| {
+                route.range == self.range && !route.nodes.contains(&context.get_own_id())
+            }),
+        }
+    }
+
     /// Returns whether the watch has further keys, whose positions its cursor merges with this one.
     fn spans_ranges(&self) -> bool {
         self.keys != self.target.to_interval()

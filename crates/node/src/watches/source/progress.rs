@@ -145,7 +145,7 @@ impl Source {
                 requests.entry(coordinator).or_default().push(id);
             }
         }
-        ended_ranges.into_iter().for_each(|id| self.end_range(id, ranges));
+        ended_ranges.into_iter().for_each(|id| self.end_range(id, ranges, context));
         for id in Vec::from_iter(self.awaited_ends.keys().copied()) {
             self.report_catch_up(id, ranges);
         }

@@ -118,20 +118,26 @@ impl Source {
             if let Some(&(.., id)) = feed.scans.first().filter(|_| feed.granted_bytes > 0)
                 && self.sessions.has_room(key.0, SESSION_SHARE_PERCENT, context)
             {
-                self.scan_slice(id, &mut budget, ranges);
+                self.scan_slice(id, &mut budget, ranges, context);
             }
             budget.record_count = budget.record_count.saturating_sub(SLICE_RECORD_COUNT);
             self.schedule_scans(key);
         }
     }
 
-    fn scan_slice(&mut self, id: usize, budget: &mut ScanBudget, ranges: &mut RangeTable) {
+    fn scan_slice(
+        &mut self,
+        id: usize,
+        budget: &mut ScanBudget,
+        ranges: &mut RangeTable,
+        context: &NodeContext,
+    ) {
         let subscription = &mut self.subscriptions[id];
         let (key, Stage::Scanning(scan)) = (subscription.feed, &mut subscription.stage) else {
             unreachable!("a feed lists only its scanning subscriptions")
         };
         let Some((range, store)) = find_watched_store(subscription.range, ranges) else {
-            return self.end_subscription(id, ranges);
+            return self.end_range(self.subscriptions[id].range, ranges, context);
         };
         // A purge can come between two slices.
         let keys = scan.remaining_keys.clone();
