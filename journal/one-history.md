@@ -18,7 +18,8 @@ A copy of the stopped directories has every byte of the original. Only what is d
 | **Each replica lists the epochs that kept no majority of boots** | Chosen. It needs no command and no message beyond a snapshot's header, and a rolling restart adds nothing. |
 
 The list is outside the store and its digest, because each replica starts it when its node adopts cluster version 6. It records that epoch, and accepts whatever is older.
-A whole cluster returns together, so one range suffices for a cursor. A salvage compares all overlapping replicas.
+A salvage compares all overlapping replicas. A whole cluster returns together, so one range suffices for a cursor. Cursors first named a restart too, and
+[now name a boot](bugs/rollbacks/cursor-outlives-snapshots-of-version-5.md), because accepting older restarts was a gap.
 
 Boots do not distinguish a copy from an original that has not run since: the original is then an older state of the copy's history. Only `cluster_name` does, so the nodes' metadata and the manifests have it.
 A copy with the original's name cannot be told from a return to disk snapshots, and the manual already excludes it.

@@ -349,7 +349,7 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | A | [A confirmed copy and its original were both trusted](rollbacks/moved-directory-confirmed.md) | Partly fixed at 0.3.0 |
 | A | [A cursor from a discarded history resumes without an error](rollbacks/cursor-of-discarded-history.md) | Fixed |
-| A | [A cursor of version 6 outlives a return to disk snapshots from before the upgrade](rollbacks/cursor-outlives-snapshots-of-version-5.md) | Open |
+| A | [A cursor of version 6 outlives a return to disk snapshots from before the upgrade](rollbacks/cursor-outlives-snapshots-of-version-5.md) | Fixed |
 | A | [A link reset erased the evidence of a rollback](rollbacks/rollback-report-sent-once.md) | Fixed |
 | A | [A long history of restarts hid a foreign boot](rollbacks/foreign-boot-after-many-restarts.md) | Fixed |
 | A | [A node overwrote the snapshots of a volume that was mounted after its start](rollbacks/late-mount.md) | Fixed |

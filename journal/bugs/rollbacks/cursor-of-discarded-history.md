@@ -7,6 +7,7 @@
 **Cause.** A cursor had only the cluster's ID and times, which the new history reached again.
 
 **Fix.** A cursor names the latest restart of the range with the watch's first key, and expires if that range does not list it. See [the design](../../one-history.md).
+[A later fix](cursor-outlives-snapshots-of-version-5.md) replaced the restart by a boot.
 
 **Cost.** A cursor grows by the 1 to 3 bytes of an epoch number after the first restart, and expires after 64 further ones. A resumed watch delivers nothing until that one range has answered, which also takes one more exchange with its sources. Cursors from below cluster version 6 are not checked.
 

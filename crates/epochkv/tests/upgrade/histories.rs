@@ -2,12 +2,11 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use epochkv_client::WatchTarget;
 use epochkv_consensus::NodeId;
 
-use crate::common::{TIMEOUT, connect_client};
+use crate::common::{connect_client, wait_until};
 use crate::releases::Release::{Current, V0_4_0};
 use crate::releases::wait_for_rise;
 use crate::scenario::TestCluster;
@@ -54,9 +53,8 @@ async fn start_and_upgrade(cluster: &TestCluster) {
     wait_for_rise(cluster, &nodes).await;
 }
 
-/// An expected failure: both histories restart at version 5, which lists no restart, so the cursor names none.
+/// Both histories restart at version 5, which lists no restart.
 #[tokio::test]
-#[should_panic(expected = "the cursor is accepted")]
 async fn cursor_expires_at_a_return_to_disk_snapshots_from_before_the_upgrade() {
     let cluster = V0_4_0.start_cluster(3, &[]).await;
     let (nodes, layout) = (cluster.list_nodes(), cluster.get_layout());
@@ -75,12 +73,12 @@ async fn cursor_expires_at_a_return_to_disk_snapshots_from_before_the_upgrade() 
     cluster.remove_markers().await.unwrap();
     paths.iter().for_each(|(directory, snapshot)| copy_directory(snapshot, directory));
     start_and_upgrade(&cluster).await;
-    // The cursor is refused anyway until the horizon has passed its position.
-    let (client, started_at) = (connect_client(&cluster, None).await, Instant::now());
-    while started_at.elapsed() < TIMEOUT {
+    // The cursor is refused for another reason until the horizon has passed its position.
+    let client = connect_client(&cluster, None).await;
+    wait_until("the cursor is refused as one of another history", async || {
         client.put("key", "kept").await.unwrap();
         let update = client.watch(target.clone(), Some(cursor.clone())).receive_update().await;
-        assert!(update.is_err(), "the cursor is accepted");
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
+        update.expect_err("the cursor is accepted").to_string().contains("recent history")
+    })
+    .await;
 }

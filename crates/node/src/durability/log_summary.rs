@@ -20,7 +20,7 @@ pub(super) struct LogSummary {
     /// The log ID of the latest metadata record.
     pub log_id: u64,
     /// The cluster version of the latest metadata record.
-    format_version: Option<ClusterVersion>,
+    pub format_version: Option<ClusterVersion>,
     pub last_position: LogPosition,
     /// What every later reading of the log must find too.
     pub outline: LogOutline,

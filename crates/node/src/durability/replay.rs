@@ -88,6 +88,8 @@ struct Replay {
     deferred: DeferredRecords,
     thread_count: usize,
     record_version: ClusterVersion,
+    /// Whether the log reaches cluster version 6. After a truncation, closings can precede its first metadata record.
+    tracks_histories: bool,
 }
 
 /// Replays the data directory `data`, whose log has `summary`.
@@ -130,6 +132,7 @@ pub(super) fn replay_directory<F: FileSystem>(
         deferred: DeferredRecords::default(),
         thread_count: data.get_reader_count(),
         record_version: ClusterVersion::V1,
+        tracks_histories: summary.format_version >= Some(ClusterVersion::V6),
     };
     let ids = Snapshots::new(data.clone()).list()?.into_iter();
     let files = ids.map(|id| (RangeId(id), Snapshots::new(data.clone()))).collect();
@@ -392,7 +395,10 @@ impl Replay {
                 self.deferred.push_record(id, position, record);
             }
             (LogRecord::LowerTrust { trust, .. }, Some(range)) => range.replica.lower_trust(trust),
-            (LogRecord::Close { epoch_number, closing, trust, .. }, range) => {
+            (LogRecord::Close { epoch_number, closing, trust, .. }, mut range) => {
+                if let Some(range) = range.as_mut().filter(|_| self.tracks_histories) {
+                    range.start_history();
+                }
                 let is_held = range.is_some_and(|range| {
                     epoch_number == range.data.epoch_number
                         && range.replica.get_log().holds_closing(&closing)

@@ -25,7 +25,7 @@ pub(crate) use self::frame::*;
 pub(crate) use self::measurement::{MeasurementEnd, MeasurementId, MeasurementRecord};
 pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};
 pub(crate) use self::relay::{Envelope, RelayPath, RelayedMessage};
-pub(crate) use self::restarts::{Restart, RestartHistory};
+pub(crate) use self::restarts::{BootHash, RestartHistory, list_named_boots};
 pub(crate) use self::snapshot::*;
 pub(crate) use self::transaction::*;
 pub(crate) use self::transition::Transition;

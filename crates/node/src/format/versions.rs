@@ -110,7 +110,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
 impl VersionedContent for WatchContent {
     fn get_min_version(&self) -> ClusterVersion {
         let needs_version_6 = |(_, item): &(_, FeedItem)| {
-            matches!(item, FeedItem::Restarts(_) | FeedItem::Interrupted)
+            matches!(item, FeedItem::Boots { .. } | FeedItem::Interrupted)
         };
         match self {
             Self::Items { items, .. } if items.iter().any(needs_version_6) => ClusterVersion::V6,

@@ -8,7 +8,7 @@ use epochkv_kv::KeyChange;
 use serde::{Deserialize, Serialize};
 
 use super::relay::RelayPath;
-use super::restarts::RestartHistory;
+use super::restarts::BootHash;
 
 /// The value size that encodes a deletion.
 const DELETION_SIZE: u32 = u32::MAX;
@@ -75,8 +75,9 @@ pub(crate) enum FeedItem {
     Unreached(RangeId),
     /// The earlier items have every state that `keys` had at the subscription, or a later one.
     CaughtUp { keys: KeyInterval },
-    /// Since cluster version 6: the restarts of the range with the target's first key. It precedes that key's `Started`.
-    Restarts(Option<RestartHistory>),
+    /// Since cluster version 6: the source's boot, and all that the range with the target's first key has recently named. It
+    /// precedes that key's `Started`, or follows the rise to that version.
+    Boots { source: BootHash, named: Vec<BootHash> },
     /// Since cluster version 6: the replica has stopped getting the versions of live keys, and has not moved. A new
     /// subscription would skip versions, so the watch fails.
     Interrupted,
@@ -138,7 +139,7 @@ impl FeedItem {
             | Self::Progress { keys, .. }
             | Self::Ended { keys, .. }
             | Self::CaughtUp { keys } => get_keys_size(keys),
-            Self::Restarts(history) => history.as_ref().map_or(0, RestartHistory::get_size),
+            Self::Boots { named, .. } => size_of_val(&named[..]),
             Self::Purged(_) | Self::Unreached(_) | Self::Interrupted => 0,
         };
         size_of::<(FeedId, Self)>() + content_size

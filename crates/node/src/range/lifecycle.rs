@@ -14,13 +14,19 @@ use epochkv_kv::{ApplySink, DiscardingSink};
 use super::table::RemovedRange;
 use super::{DurableState, Range, RangeTable, SnapshotBuilder, SnapshotError, VolatileState};
 use crate::context::NodeContext;
-use crate::format::Transition;
+use crate::format::{RestartHistory, Transition};
 use crate::state_machine::{Contents, Outcome, StateMachine};
 
 /// A compaction keeps younger tombstones, so that a replica that was away for less time can catch up from a delta.
 const TOMBSTONE_RETENTION_S: u32 = 600;
 
 impl Range {
+    /// Makes the closings from the current epoch on count in the replica's history. It needs cluster version 6.
+    pub fn start_history(&mut self) {
+        let number = self.data.epoch_number;
+        self.data.durable.restarts.get_or_insert_with(|| RestartHistory::new(number));
+    }
+
     /// Executes the rest of the chosen `closing`. Returns the outcomes of this boot's commands by request number.
     pub fn execute_closing(
         &mut self,
@@ -62,13 +68,14 @@ impl RangeTable {
         context: &NodeContext,
     ) -> EpochLog {
         context.events.assert_executed();
-        let Range { replica, data, .. } = self.take(id).expect("the range to close exists");
+        let mut range = self.take(id).expect("the range to close exists");
+        if context.get_cluster_version() >= crate::ClusterVersion::V6 {
+            range.start_history();
+        }
+        let Range { replica, data, .. } = range;
         let log = replica.into_log();
         assert_succession(log.get_epoch(), &closing.successors);
         let DurableState { state, unrecorded, named_boots, mut restarts, .. } = data.durable;
-        if context.get_cluster_version() >= crate::ClusterVersion::V6 {
-            restarts.get_or_insert_with(|| crate::format::RestartHistory::new(data.epoch_number));
-        }
         if let Some(restarts) = &mut restarts {
             restarts.record_switch(log.get_epoch(), &closing.successors[0]);
         }

@@ -70,10 +70,8 @@ impl Range {
         let extension = Some(header.extension.clone()).filter(|extension| !extension.is_empty());
         // An epoch that names this boot is in every history that continues the snapshot, so an empty list can start there.
         let is_named = self.get_role().find_named_index().is_some();
-        let restarts = durable
-            .restarts
-            .clone()
-            .filter(|restarts| !is_named || restarts.find_latest_restart().is_some());
+        let restarts =
+            durable.restarts.clone().filter(|restarts| !is_named || !restarts.is_empty());
         let parts = std::iter::once(SnapshotPart::Header(Box::new(header)))
             .chain(extension.map(SnapshotPart::HeaderExtension))
             .chain(restarts.map(SnapshotPart::Restarts))

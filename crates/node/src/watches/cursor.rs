@@ -10,11 +10,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::api::{WatchError, WatchRequest};
 use crate::Refusal;
 use crate::encoding::{decode_exact, encode_into, encode_value};
-use crate::format::{Restart, WatchPosition};
+use crate::format::{BootHash, WatchPosition};
 
 const FORMAT_VERSION: u8 = 1;
-/// That of a [`RestartCursor`].
-const RESTART_FORMAT_VERSION: u8 = 2;
+/// That of a [`BootCursor`].
+const BOOT_FORMAT_VERSION: u8 = 2;
 /// The most runs of a small cursor.
 const SMALL_RUN_COUNT: usize = 4;
 /// By how much a merge may move a position back. The lowest value that gives a small cursor is used. The highest is far
@@ -53,52 +53,41 @@ pub(super) struct Cursor {
     pub key_version: u64,
     /// Each position with its first key, without the watch's prefix. The first has no bytes, and they ascend.
     pub runs: Vec<(Bytes, WatchPosition)>,
-    /// The latest restart of the range with the watch's first key. The positions mean nothing in a history without it.
+    /// The boot of the source of the watch's first key. The positions mean nothing in a history that has not named it.
     #[serde(skip)]
-    pub restart: Option<Restart>,
+    pub boot: Option<BootHash>,
 }
 
-/// The encoding of a cursor with a restart. Another cluster lacks that too, so it replaces half of the cluster's hash.
+/// The encoding of a cursor with a boot. Another cluster lacks that too, so it replaces half of the cluster's hash.
 #[derive(Serialize, Deserialize)]
-struct RestartCursor {
+struct BootCursor {
     cluster_hash: [u8; 4],
     target_hash: [u8; 4],
-    restart: Restart,
+    boot: BootHash,
     key_version: u64,
     runs: Vec<(Bytes, WatchPosition)>,
 }
 
-impl RestartCursor {
-    fn from_cursor(cursor: &Cursor, restart: Restart) -> Self {
+impl BootCursor {
+    fn from_cursor(cursor: &Cursor, boot: BootHash) -> Self {
         let CursorScope { cluster_hash: [first, second, third, fourth, ..], target_hash } =
             cursor.scope;
         let (key_version, runs) = (cursor.key_version, cursor.runs.clone());
-        Self {
-            cluster_hash: [first, second, third, fourth],
-            target_hash,
-            restart,
-            key_version,
-            runs,
-        }
+        Self { cluster_hash: [first, second, third, fourth], target_hash, boot, key_version, runs }
     }
 
     /// Takes the rest of the cluster's hash from `scope`.
     fn into_cursor(self, mut scope: CursorScope) -> Cursor {
         scope.cluster_hash[..4].copy_from_slice(&self.cluster_hash);
         scope.target_hash = self.target_hash;
-        Cursor {
-            scope,
-            key_version: self.key_version,
-            runs: self.runs,
-            restart: Some(self.restart),
-        }
+        Cursor { scope, key_version: self.key_version, runs: self.runs, boot: Some(self.boot) }
     }
 }
 
 impl Cursor {
     /// `runs` are as in [`Self::runs`].
     pub fn new(scope: CursorScope, key_version: u64, runs: &[(Bytes, WatchPosition)]) -> Self {
-        let mut cursor = Self { scope, key_version, runs: Vec::new(), restart: None };
+        let mut cursor = Self { scope, key_version, runs: Vec::new(), boot: None };
         for tolerance_s in MERGE_TOLERANCES_S {
             cursor.runs = merge_runs(runs, tolerance_s);
             if cursor.is_small() {
@@ -134,12 +123,11 @@ impl Cursor {
 
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::new();
-        match self.restart {
+        match self.boot {
             None => encode_into(&(FORMAT_VERSION, self), &mut bytes),
-            Some(restart) => encode_into(
-                &(RESTART_FORMAT_VERSION, RestartCursor::from_cursor(self, restart)),
-                &mut bytes,
-            ),
+            Some(boot) => {
+                encode_into(&(BOOT_FORMAT_VERSION, BootCursor::from_cursor(self, boot)), &mut bytes)
+            }
         }
         bytes.extend(compute_checksum(&bytes));
         bytes.into()
@@ -153,9 +141,9 @@ impl Cursor {
             .filter(|(content, checksum)| compute_checksum(content) == **checksum)
             .and_then(|(content, _)| match content {
                 [FORMAT_VERSION, content @ ..] => decode_exact::<Self>(content).ok(),
-                [RESTART_FORMAT_VERSION, content @ ..] => decode_exact::<RestartCursor>(content)
-                    .ok()
-                    .map(|cursor| cursor.into_cursor(scope)),
+                [BOOT_FORMAT_VERSION, content @ ..] => {
+                    decode_exact::<BootCursor>(content).ok().map(|cursor| cursor.into_cursor(scope))
+                }
                 _ => None,
             })
             .filter(|Self { runs, .. }| {

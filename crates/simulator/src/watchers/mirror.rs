@@ -29,6 +29,11 @@ impl Mirror {
         self.cursor.as_ref().map_or(0, Bytes::len)
     }
 
+    /// Returns the format version of the cursor.
+    pub fn find_cursor_format(&self) -> Option<u8> {
+        self.cursor.as_ref()?.first().copied()
+    }
+
     /// Returns the count of present keys.
     pub fn get_key_count(&self) -> usize {
         self.states.values().filter(|(_, value)| value.is_some()).count()

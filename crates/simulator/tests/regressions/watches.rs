@@ -3,7 +3,7 @@
 use epochkv_consensus::{NodeId, Pin, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation, Transaction, TransactionOperation};
-use epochkv_node::Request;
+use epochkv_node::{ClusterVersion, Request};
 use epochkv_simulator::WatchAction::{
     self, Check, Connect, Continue, Create, Disconnect, Pause, PollOnce,
 };
@@ -510,6 +510,46 @@ fn cursor_is_small_although_each_range_has_skipped_another_idle_time() {
         (counters.get_count("sim_watch_event"), counters.get_count("watch_offset_raised")),
         (9, 8)
     );
+}
+
+/// Format 1 names no boot, so such a cursor would outlive a return to disk snapshots.
+#[test]
+fn call_from_below_version_6_names_a_boot_after_the_rise() {
+    for node in 1..=3 {
+        let steps = [
+            (3_000, Check(|keys| keys.find_cursor_format() == Some(1))),
+            (60_000, Check(|keys| keys.find_cursor_format() == Some(2))),
+        ];
+        run_passing_scenario(Scenario {
+            is_upgrade: true,
+            genesis_version: ClusterVersion::V5,
+            upgrade_start_us: 3_000_000,
+            ..create_idle_scenario(LEADER, &[start_watcher("a/", node, steps)])
+        });
+    }
+}
+
+/// A checkpoint logs the cluster version at its end, so a start can replay a closing before it knows that version.
+#[test]
+fn cursor_outlasts_a_switch_during_a_checkpoint_and_a_restart() {
+    for start_ms in (4_400..5_000).step_by(50) {
+        let script = [
+            (0..21).flat_map(|index| send_put(start_ms + index, 2, "b", 2_000)).collect(),
+            inject_fault(5_000, &[1], NodeFault::Kill, 12_000),
+            inject_fault(9_000, &[2], NodeFault::Kill, 100),
+            start_watcher(
+                "a/",
+                1,
+                [(4_900, Disconnect), (13_000, Connect(NodeId(2))), (15_000, Continue)],
+            ),
+        ];
+        let mut scenario = create_idle_scenario(LEADER, &script);
+        (scenario.settings.max_log_bytes, scenario.max_job_us) = (40_000, 1_500_000);
+        assert_eq!(
+            run_passing_scenario(scenario).load_counters.get_count("sim_watch_caught_up"),
+            2
+        );
+    }
 }
 
 #[test]

@@ -12,8 +12,7 @@ use super::routing::{Outage, get_grant_bytes, select_source};
 use super::sessions::{GatewaySessions, SourceId};
 use crate::context::NodeContext;
 use crate::format::{
-    FeedCommand, FeedId, FeedItem, Restart, RestartHistory, WatchPosition, WatchTarget,
-    decode_change,
+    BootHash, FeedCommand, FeedId, FeedItem, WatchPosition, WatchTarget, decode_change,
 };
 use crate::watches::api::{WATCH_HEARTBEAT_INTERVAL, WatchError, WatchRequest, WatchUpdate};
 use crate::watches::cursor::{Cursor, CursorScope};
@@ -71,10 +70,10 @@ pub(super) struct Watch {
     scope: CursorScope,
     segments: SegmentMap<Segment>,
     key_version: u64,
-    /// See [`Cursor::restart`].
-    restart: Option<Restart>,
-    /// Set until a source has shown that `restart` is of this history. Meanwhile the cursor stays as the client sent it.
-    awaits_restarts: bool,
+    /// See [`Cursor::boot`].
+    boot: Option<BootHash>,
+    /// Set until a source has shown that `boot` is of this history. Meanwhile the cursor stays as the client sent it.
+    awaits_boots: bool,
     /// Whether scans get grants. They do once the cursor names this history, so each change follows such a cursor.
     has_grants: bool,
     sources: BTreeSet<SourceId>,
@@ -117,7 +116,7 @@ impl Watch {
         }
         let (scope, now_us) = (CursorScope::new(cluster_id, &request), context.get_time_us());
         let mut segments = SegmentMap::new(request.target.to_interval(), Segment::default());
-        let (mut key_version, mut restart, mut cursor) = (0, None, None);
+        let (mut key_version, mut boot, mut cursor) = (0, None, None);
         if let Some(bytes) = request.cursor {
             let mut decoded = Cursor::decode(&bytes, scope)?;
             decoded.merge_excess_runs(prefix, |key| {
@@ -130,15 +129,15 @@ impl Watch {
                 let keys = KeyInterval { start: [&prefix[..], suffix].concat().into(), end: None };
                 segments.update_keys(&keys, |segment| segment.position = Some(*position));
             }
-            (key_version, restart) = (decoded.key_version, decoded.restart);
+            (key_version, boot) = (decoded.key_version, decoded.boot);
             cursor = Some(PublishedCursor {
                 bytes: decoded.encode(),
                 is_small: decoded.is_small(),
                 created_at_us: now_us,
             });
         }
-        let awaits_restarts = version >= ClusterVersion::V6;
-        if restart.is_some() && !awaits_restarts {
+        let awaits_boots = version >= ClusterVersion::V6;
+        if boot.is_some() && !awaits_boots {
             // This node has yet to adopt the cluster version of the one that gave the cursor.
             return Err(Refusal::Unavailable.into());
         }
@@ -151,9 +150,9 @@ impl Watch {
             scope,
             segments,
             key_version,
-            restart,
-            awaits_restarts,
-            has_grants: cursor.is_some() && !awaits_restarts,
+            boot,
+            awaits_boots,
+            has_grants: cursor.is_some() && !awaits_boots,
             sources: BTreeSet::new(),
             queue: VecDeque::new(),
             queue_bytes: 0,
@@ -205,7 +204,7 @@ impl Watch {
             return 0;
         }
         let awaits_cursor = self.has_new_positions
-            && !self.awaits_restarts
+            && !self.awaits_boots
             && self.next_cursor_us < self.active_until_us;
         let deadlines =
             self.next_attempt_us.into_iter().chain(awaits_cursor.then_some(self.next_cursor_us));
@@ -249,14 +248,14 @@ impl Watch {
         let is_due = has_new_stage || now_us >= self.next_heartbeat_us || !chunks.is_empty();
         let is_first = !self.has_grants;
         let has_new_cursor = self.has_new_positions
-            && !self.awaits_restarts
+            && !self.awaits_boots
             && (is_due || is_first || self.next_cursor_us < self.active_until_us)
             && (has_new_stage
                 || is_first
                 || now_us >= self.next_cursor_us
                 || self.segments.get_segment_count() == 1)
             && self.publish_cursor(now_us);
-        if is_first && !self.awaits_restarts && self.cursor.is_some() {
+        if is_first && !self.awaits_boots && self.cursor.is_some() {
             self.has_grants = true;
             for &source in &self.sources {
                 sessions.push_command(
@@ -336,7 +335,7 @@ impl Watch {
                 context.count_event("watch_interrupted");
                 return Err(Refusal::Unavailable.into());
             }
-            FeedItem::Restarts(history) => self.adopt_restarts(history.as_ref())?,
+            FeedItem::Boots { source, named } => self.adopt_boot(source, &named)?,
             FeedItem::Purged(range) => {
                 return Err(WatchError::CursorExpired(format!(
                     "the cursor is too old: range {range} has removed the history of later deletions"
@@ -351,18 +350,15 @@ impl Watch {
         Ok(None)
     }
 
-    /// Checks the client's cursor against the first `history`, and puts the latest restart into the next cursors. A node
-    /// does not outlive its history, so one check suffices.
-    fn adopt_restarts(&mut self, history: Option<&RestartHistory>) -> Result<(), WatchError> {
-        let is_missing = history
-            .zip(self.restart)
-            .is_some_and(|(history, restart)| history.lacks_restart(restart));
-        if std::mem::take(&mut self.awaits_restarts) && is_missing {
+    /// Checks the client's cursor against the first `named` boots, and puts the boot of the `source` into the next cursors. A
+    /// node does not outlive its history, so one check suffices.
+    fn adopt_boot(&mut self, source: BootHash, named: &[BootHash]) -> Result<(), WatchError> {
+        let is_missing = self.boot.replace(source).is_some_and(|boot| !named.contains(&boot));
+        if std::mem::take(&mut self.awaits_boots) && is_missing {
             return Err(WatchError::CursorExpired(
                 "the cursor is not of the cluster's recent history, so the cluster may have returned to an earlier state".into(),
             ));
         }
-        self.restart = self.restart.max(history.and_then(RestartHistory::find_latest_restart));
         self.has_new_positions = true;
         Ok(())
     }
@@ -459,7 +455,7 @@ impl Watch {
             .map(|(start, segment)| Some((start.slice(prefix_size..), segment.position?)));
         let Some(runs) = runs.collect::<Option<Vec<_>>>() else { return false };
         let mut cursor = Cursor::new(self.scope, self.key_version, &runs);
-        cursor.restart = self.restart;
+        cursor.boot = self.boot;
         let (bytes, is_small) = (cursor.encode(), cursor.is_small());
         if self.has_grants
             && self.cursor.as_ref().is_some_and(|old| {

@@ -4,6 +4,7 @@
 //! order. The scanned keys are *live*: each of their executed changes is sent. A change of another key is dropped, because
 //! the scan will find its record. So nothing is copied or buffered for a scan, however long it takes.
 
+mod boots;
 mod prefix_index;
 mod progress;
 mod queued_writes;
@@ -104,6 +105,8 @@ pub(super) struct Source {
     scanning_feeds: VecDeque<FeedKey>,
     scanned_at_us: u64,
     next_progress_us: u64,
+    /// Whether the subscriptions from below cluster version 6 have got their boots.
+    has_reported_boots: bool,
 }
 
 impl Source {

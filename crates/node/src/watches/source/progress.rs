@@ -146,6 +146,7 @@ impl Source {
             }
         }
         ended_ranges.into_iter().for_each(|id| self.end_range(id, ranges, context));
+        self.report_boots_after_upgrade(ranges, context);
         for id in Vec::from_iter(self.awaited_ends.keys().copied()) {
             self.report_catch_up(id, ranges);
         }

@@ -5,7 +5,6 @@ use epochkv_kv::{ChangeSelection, ScanBudget};
 
 use super::progress::{find_watched_store, get_progress_s};
 use super::{CHUNK_SIZE, FeedKey, Source, Stage};
-use crate::ClusterVersion;
 use crate::context::NodeContext;
 use crate::format::{FeedItem, WatchPosition, encode_change};
 use crate::range::RangeTable;
@@ -46,16 +45,12 @@ impl Source {
         ranges: &mut RangeTable,
         context: &NodeContext,
     ) {
+        self.report_boots(id, ranges, context);
         let subscription = &mut self.subscriptions[id];
         let (feed, keys) = (subscription.feed, subscription.keys.clone());
         let Some((range, store)) = find_watched_store(subscription.range, ranges) else {
             return self.end_subscription(id, ranges);
         };
-        if keys.start == subscription.target.get_prefix()
-            && context.get_cluster_version() >= ClusterVersion::V6
-        {
-            self.sessions.push_item(feed, FeedItem::Restarts(range.data.durable.restarts.clone()));
-        }
         let position = requested.unwrap_or(WatchPosition {
             since_s: get_progress_s(range, store),
             needs_listing: true,
