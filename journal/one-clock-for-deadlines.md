@@ -59,6 +59,6 @@ which the records of 0.4.0 lack. So they are by deadline.
 
 ## What remains
 
-- `GT`, `LT` and the remaining time use the stored deadline. That is early until its correction if a suspended machine has set it. `condition_compares_the_true_end_of_a_duration_that_started_after_a_suspension` is an expected failure.
+- `GT`, `LT` and the remaining time use the stored deadline. A resumed origin now [corrects it before it answers](bugs/expiry/condition-compares-early-deadline.md), which leaves smaller cases.
 - A replica that restarts within 2 s of a write gives a copy the restarted duration for the first 2 to 3 s after its start. If a majority copies it then, the key is late by the outage. Its own estimate cannot be trusted without a second clock.
 - Above 48 nodes, wrong clocks on half of one node's sample count as a majority.

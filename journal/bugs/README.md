@@ -138,6 +138,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [One fast clock in a bare majority set the remaining time](expiry/bare-majority-remaining-time.md) | Fixed after 0.4.0 |
 | A | [One region's clocks decided on deadlines](expiry/wrong-region-sets-deadlines.md) | Fixed |
 | A | [Three fast clocks of ten expired keys early](expiry/copyset-clocks-expire-keys-early.md) | Fixed |
+| A | [`GT` and `LT` compared with a deadline that a resumed machine had set early](expiry/condition-compares-early-deadline.md) | Partly fixed |
 | A | [`PTTL` was too high](expiry/remaining-time-extends-deadline.md) | Fixed |
 | B | [A cluster's first deadline was refused while most nodes were down](expiry/first-deadline-needs-half-of-nodes.md) | Partly fixed after 0.4.0 |
 | B | [A lock from before a correction of fast clocks outlives its duration](expiry/lock-outlives-clock-correction.md) | Open |

@@ -143,11 +143,11 @@ pub async fn scan_ranges(node: &NodeHandle, memory: &ClientMemory, scan: Scan) -
 /// Converts the node's answer to a data request.
 pub fn encode_outcome(mut response: Response, generated_id: Bytes, node: &NodeHandle) -> Outcome {
     if let Some(deadline) = find_deadline_mut(&mut response) {
-        // A starting node has only its own clock, and the rest of the reply needs no time.
-        deadline.ttl_ms = match node.find_deadline_time() {
-            Some(time) => time.get_remaining_ms(*deadline),
-            None => deadline.get_remaining_ms(epochkv_client::get_unix_ms()),
+        // A starting node has only its own clock, which may be wrong. Only reads return a deadline.
+        let Some(time) = node.find_deadline_time() else {
+            return epochkv_node::Refusal::Unavailable.into();
         };
+        deadline.ttl_ms = time.get_remaining_ms(*deadline);
     }
     match response {
         Response::Get(result) => Reply::Get(result).into(),

@@ -382,6 +382,7 @@ impl NodeContext {
 
     /// Takes the metadata of a record that is being replayed.
     pub fn replay_metadata(&mut self, metadata: Metadata) {
+        self.deadline_clock.restore_steps(&metadata.extension.unsettled_steps);
         self.metadata = metadata;
     }
 
@@ -534,6 +535,12 @@ impl NodeContext {
             ClockSources { nodes, supports_probes, min_quorum_size, round_trip_us, settling_ms };
         self.deadline_clock.record_own_time(self.now);
         self.deadline_clock.set_sources(sources, now_us);
+        let saved_steps = &self.metadata.extension.unsettled_steps;
+        if supports_probes
+            && let Some(steps) = self.deadline_clock.find_steps_to_save(saved_steps, now_us)
+        {
+            self.update_metadata(|metadata| metadata.extension.unsettled_steps = steps);
+        }
     }
 
     /// Adds the probes of the [`DeadlineClock`], and the frames of the other clocks, to `frames`.
@@ -621,6 +628,14 @@ impl NodeContext {
         );
     }
 
+    /// Takes a time of the monotonic clock of `node`, which can show that this machine was suspended.
+    #[inline]
+    pub fn record_peer_time(&mut self, node: NodeId, boot: BootId, sent_at_us: u64) {
+        if self.deadline_clock.record_heartbeat(node, boot, sent_at_us, self.now.monotonic_us) {
+            self.outbox.duration_writes.resumed_at_us = Some(self.now.monotonic_us);
+        }
+    }
+
     pub fn handle_clock_frame(&mut self, sender: NodeId, kind: FrameKind) {
         let Time { monotonic_us: now_us, wall_ms } = self.now;
         match kind {
@@ -650,6 +665,7 @@ impl NodeContext {
                     if let Some(step) = step {
                         self.deadline_clock.record_unsettled_step(step, probed_at_us, now_us);
                     }
+                    self.record_peer_time(sender, boot, monotonic_us);
                     let time = Time { monotonic_us, wall_ms };
                     self.deadline_clock.record_answer((sender, boot), probed_at_us, time, now_us);
                 }

@@ -2,6 +2,7 @@
 
 use epochkv_consensus::{LogPosition, NodeId, Release};
 
+use crate::clock::duration_writes::DurationWrites;
 use crate::{Batch, ExecutionTask, Job, OutgoingFrame, Outputs, Response, SyncedBatch};
 
 #[derive(Debug, Default)]
@@ -10,10 +11,15 @@ pub(crate) struct Outbox {
     batch: Batch,
     /// The outputs that wait for no sync.
     outputs: Outputs,
+    pub duration_writes: DurationWrites,
 }
 
 impl Outbox {
-    pub fn push_response(&mut self, call_id: u64, mut response: Response, release: Release) {
+    pub fn push_response(&mut self, call_id: u64, response: Response, release: Release) {
+        let Some(mut response) = self.duration_writes.filter_response(call_id, response, release)
+        else {
+            return;
+        };
         if let Response::Get(state) = &mut response {
             state.hide_hold_value();
         }

@@ -4,7 +4,7 @@ Found by an independent test of the known leads, by a model. After a pause of 3 
 
 **Cause.** A duration started after the longest recent round trip, and one sample spanned the outage. A resumed machine evaluated the conditions with its old time.
 
-**Fix.** A duration starts by the own clock, within the intervals of a majority. The conditions wait for readings from after their arrival. They can still be wrong on a key that a resumed machine has just written, until its deadline is corrected. [The design](../../one-clock-for-deadlines.md) has the options.
+**Fix.** A duration starts by the own clock, within the intervals of a majority. The conditions wait for readings from after their arrival. [Another fix](condition-compares-early-deadline.md) covers a key that a resumed machine has just written. [The design](../../one-clock-for-deadlines.md) has the options.
 
 **Cost.** One more round trip for `GT` and `LT`.
 

@@ -4,13 +4,17 @@ Found by an independent test of deadlines, by a model. All clocks stepped by +36
 
 **Cause.** The time from before the step was only in each node's memory, and the other members confirmed an expiry by their measurements alone.
 
-**Fix.** A member confirms an expiry only after the deadline by its earlier time. At cluster version 6, the answer to a probe also has the unsettled steps, which a node adopts if they have preceded its start. That covers its replies, and a rolling restart. A restart of all nodes at once still loses them, like a step while all nodes are down.
+**Fix.** A member confirms an expiry only after the deadline by its earlier time. At cluster version 6, the answer to a probe also has the unsettled steps, which a node adopts if they have preceded its start. That covers its replies, and a rolling restart.
 
-**Cost.** One byte in each answer to a probe.
+Each node also logs its steps with its metadata, each with its length and the Unix times of the record and of its settling. After a restart of all nodes, a step is resumed if a majority's time has reached that of the record.
+If the clocks agree on an earlier time, the step was reverted meanwhile. Logging the earlier time itself was rejected, because every downtime would then extend the keys.
+A revert by less than the downtime is invisible, and delays the earlier keys until the step has settled. A step that no node has seen before it stopped looks like elapsed time.
+
+**Cost.** One byte in each answer to a probe, and one record per step.
 
 ## Record
 
 - Class: A
 - State: Fixed after 0.4.0
-- Test: `duration_keeps_its_time_through_a_forward_step_and_a_rolling_restart`
-- Cost of the fix: One byte in each answer to a probe.
+- Test: `duration_keeps_its_time_through_a_forward_step_and_a_rolling_restart`, `duration_keeps_its_time_through_a_forward_step_and_a_restart_of_all_nodes`
+- Cost of the fix: One byte in each answer to a probe, and one record per step.

@@ -14,7 +14,7 @@ use epochkv_consensus::{BootId, NodeId};
 use epochkv_kv::{ClockStep, Deadline, DeadlineTime, TimeBounds};
 
 use crate::Time;
-use crate::format::UnsettledStep;
+use crate::format::{SavedStep, UnsettledStep};
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 pub(super) const MAX_DRIFT_MS: i64 = 15_000;
@@ -116,6 +116,8 @@ pub(crate) struct DeadlineClock {
     /// The highest start of a duration before the last step of most clocks.
     last_start_ms: u64,
     earlier_times: VecDeque<EarlierTime>,
+    /// The steps that an earlier boot has saved, until a majority's time shows whether they last.
+    restored_steps: Vec<SavedStep>,
 }
 
 fn add_offset(now_us: u64, offset_ms: i64) -> u64 {
@@ -163,6 +165,9 @@ impl DeadlineClock {
         self.readings.retain(|node, _| sources.nodes.binary_search(node).is_ok());
         self.earlier_times.retain(|time| now_us < time.settled_at_us);
         self.sources = Some(sources);
+        if !self.restored_steps.is_empty() {
+            self.used_since_us.get_or_insert(now_us);
+        }
         self.update_estimate(now_us);
     }
 
@@ -179,23 +184,30 @@ impl DeadlineClock {
     }
 
     /// Takes a time of the monotonic clock of `node` that has arrived at `now_us`. If that clock has run on without the
-    /// own one, this machine was suspended.
+    /// own one, this machine was suspended. Returns whether it shows that.
     #[inline]
-    pub fn record_heartbeat(&mut self, node: NodeId, boot: BootId, sent_at_us: u64, now_us: u64) {
+    pub fn record_heartbeat(
+        &mut self,
+        node: NodeId,
+        boot: BootId,
+        sent_at_us: u64,
+        now_us: u64,
+    ) -> bool {
         let Some(StoredReading { reading, pause_ms, .. }) = self.readings.get(&node) else {
-            return;
+            return false;
         };
         let offset_ms = (sent_at_us / 1000) as i64 - (now_us / 1000) as i64;
         let added_ms = offset_ms - reading.max_monotonic_offset_ms - pause_ms;
-        if reading.boot == boot
+        let has_pause = reading.boot == boot
             && added_ms > TOLERANCE_MS
-            && now_us <= reading.received_at_us + MAX_READING_AGE_US
-        {
+            && now_us <= reading.received_at_us + MAX_READING_AGE_US;
+        if has_pause {
             self.last_pause = (pause_ms + added_ms, now_us);
             self.readings.values_mut().for_each(|stored| stored.pause_ms += added_ms);
             (self.disturbed_at_us, self.needs_probe) = (now_us, true);
             self.update_estimate(now_us);
         }
+        has_pause
     }
 
     /// Takes the latest gossip of `node`, which counts unless a probe has a recent answer.
@@ -206,7 +218,8 @@ impl DeadlineClock {
         }
     }
 
-    /// Takes the answer of `node` to the probe from `probed_at_us`, with the times of its clocks.
+    /// Takes the answer of `node` to the probe from `probed_at_us`, with the times of its clocks. It follows the
+    /// [`Self::record_heartbeat`] of that answer.
     pub fn record_answer(
         &mut self,
         (node, boot): (NodeId, BootId),
@@ -214,7 +227,6 @@ impl DeadlineClock {
         time: Time,
         now_us: u64,
     ) {
-        self.record_heartbeat(node, boot, time.monotonic_us, now_us);
         let subtract_time =
             |time_ms: u64, own_ms: u64| (time_ms as i64).wrapping_sub(own_ms as i64);
         let (probed_at_ms, now_ms) = (probed_at_us / 1000, now_us / 1000);
@@ -245,11 +257,42 @@ impl DeadlineClock {
             offset_ms: (step.earlier_ms as i64).wrapping_sub((now_us / 1000) as i64),
             settled_at_us: probed_at_us.saturating_add(step.settling_ms.saturating_mul(1000)),
         };
+        if self.first_passed_ms.is_none_or(|first_ms| first_ms > time.last_start_ms) {
+            self.adopt_earlier_time(time);
+        }
+    }
+
+    /// Takes the `steps` that an earlier boot has saved.
+    pub fn restore_steps(&mut self, steps: &[SavedStep]) {
+        self.restored_steps = steps.to_vec();
+    }
+
+    /// Resumes the restored steps whose times the clocks have still reached. If they agree on an earlier time, the step was
+    /// reverted. A revert by less than the downtime is invisible, and delays the earlier keys until the step has settled.
+    fn resume_steps(&mut self, estimate: Estimate, now_us: u64) {
+        let passed_ms = add_offset(now_us, estimate.passed_offset_ms);
+        for step in std::mem::take(&mut self.restored_steps) {
+            // The saved time can be high by the error of the readings, but never by half of a step.
+            if passed_ms.saturating_add(MAX_DRIFT_MS as u64 / 2) < step.saved_at_ms {
+                self.restored_steps.extend((!estimate.is_agreed()).then_some(step));
+            } else if passed_ms < step.settled_at_ms {
+                let settling_us = (step.settled_at_ms - passed_ms).saturating_mul(1000);
+                self.adopt_earlier_time(EarlierTime {
+                    last_start_ms: step.last_start_ms,
+                    offset_ms: estimate.passed_offset_ms.saturating_sub_unsigned(step.length_ms),
+                    settled_at_us: now_us.saturating_add(settling_us),
+                });
+            }
+        }
+    }
+
+    /// Adds `time`, unless a known one covers it.
+    fn adopt_earlier_time(&mut self, time: EarlierTime) {
         let is_known = self.earlier_times.iter().any(|known| {
             known.last_start_ms.saturating_add(STEP_DURATION_MS) >= time.last_start_ms
                 && known.offset_ms <= time.offset_ms.saturating_add(MAX_DRIFT_MS)
         });
-        if !is_known && self.first_passed_ms.is_none_or(|first_ms| first_ms > time.last_start_ms) {
+        if !is_known {
             self.add_earlier_time(time);
         }
     }
@@ -367,6 +410,9 @@ impl DeadlineClock {
         times_us.sort_unstable_by(|first, second| second.cmp(first));
         self.confirmed_since_us = times_us.get(quorum_size - 1).copied().unwrap_or(0);
         (self.estimate, self.is_decided) = (Some(estimate), self.last_majority.is_some());
+        if self.is_decided {
+            self.resume_steps(estimate, now_us);
+        }
         if self.is_decided && estimate.is_agreed() {
             self.first_passed_ms.get_or_insert(add_offset(now_us, estimate.passed_offset_ms));
         }
@@ -418,6 +464,10 @@ impl DeadlineClock {
         (round_trip_us.div_ceil(1000) as i64).min(MAX_ROUND_TRIP_MS) * 3 / 4 + 1
     }
 
+    fn find_agreed_estimate(&self) -> Option<Estimate> {
+        self.estimate.filter(|estimate| self.is_decided && estimate.is_agreed())
+    }
+
     /// Returns [`TimeBounds::latest_ms`]. While the clocks disagree, it follows the passed time, by which keys expire.
     fn get_start_ms(&self, estimate: Estimate, now_us: u64) -> u64 {
         let offset_ms = if estimate.is_agreed() {
@@ -430,6 +480,9 @@ impl DeadlineClock {
 
     /// Returns the time for replies and scripts, by the best readings that the node has.
     pub fn find_deadline_time(&self, now_us: u64) -> Option<DeadlineTime> {
+        if !(self.is_decided || self.restored_steps.is_empty()) {
+            return None;
+        }
         Some(DeadlineTime {
             start_ms: self.get_start_ms(self.estimate?, now_us),
             passed_ms: self.find_time_bounds(now_us).map(|bounds| bounds.earliest_ms),
@@ -445,6 +498,34 @@ impl DeadlineClock {
             (length_ms > MAX_ROUND_TRIP_MS).then_some(step)
         });
         steps.collect()
+    }
+
+    /// Returns the steps that a later boot needs, unless they are about those in `saved_steps`, or the clocks disagree.
+    pub fn find_steps_to_save(
+        &self,
+        saved_steps: &[SavedStep],
+        now_us: u64,
+    ) -> Option<Vec<SavedStep>> {
+        let estimate = self.find_agreed_estimate()?;
+        let saved_at_ms = add_offset(now_us, estimate.passed_offset_ms);
+        let steps = Vec::from_iter(self.earlier_times.iter().filter_map(|time| {
+            let length_ms = estimate.passed_offset_ms.saturating_sub(time.offset_ms);
+            let settling_ms = time.settled_at_us.saturating_sub(now_us) / 1000;
+            (length_ms > MAX_ROUND_TRIP_MS).then_some(SavedStep {
+                last_start_ms: time.last_start_ms,
+                length_ms: length_ms as u64,
+                saved_at_ms,
+                settled_at_ms: saved_at_ms.saturating_add(settling_ms),
+            })
+        }));
+        let is_saved = steps.len() == saved_steps.len()
+            && steps.iter().zip(saved_steps).all(|(step, saved)| {
+                // A length that is too short would end a duration early. The other bound ignores the jitter of the readings.
+                let excess_ms = saved.length_ms as i64 - step.length_ms as i64;
+                step.last_start_ms == saved.last_start_ms
+                    && (-TOLERANCE_MS..=MAX_ROUND_TRIP_MS).contains(&excess_ms)
+            });
+        (!is_saved).then_some(steps)
     }
 
     /// Returns all unsettled steps as one, for a node that has started after them.
@@ -464,7 +545,7 @@ impl DeadlineClock {
 
     /// Returns the times from which a new deadline is computed, unless the readings are insufficient or disagree.
     pub fn find_time_bounds(&self, now_us: u64) -> Option<TimeBounds> {
-        let estimate = self.estimate.filter(|estimate| self.is_decided && estimate.is_agreed())?;
+        let estimate = self.find_agreed_estimate()?;
         self.is_confirmed_since(self.disturbed_at_us).then_some(TimeBounds {
             earliest_ms: add_offset(now_us, estimate.passed_offset_ms),
             latest_ms: self.get_start_ms(estimate, now_us),

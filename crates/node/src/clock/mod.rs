@@ -3,6 +3,7 @@
 pub(crate) mod bounded_clock;
 pub(crate) mod dated_promises;
 pub(crate) mod deadline_clock;
+pub(crate) mod duration_writes;
 pub(crate) mod durations;
 pub(crate) mod expired_times;
 mod measurement_summaries;

@@ -18,9 +18,9 @@ use crate::range::durations::confirm_measurements;
 use crate::transactions::Views;
 
 /// The time after which the members that have not answered are asked again.
-const QUERY_INTERVAL_US: u64 = 250_000;
+pub(super) const QUERY_INTERVAL_US: u64 = 250_000;
 /// The time for which a correction waits for further answers, which can shorten it.
-const CORRECTION_DELAY_US: u64 = 1_000_000;
+pub(super) const CORRECTION_DELAY_US: u64 = 1_000_000;
 /// The time after which a key without the answers of a majority makes room for those of other ranges.
 const MAJORITY_TIMEOUT_US: u64 = 5_000_000;
 
@@ -48,9 +48,14 @@ struct Candidate {
     purpose: Purpose,
     /// The earliest monotonic time of the decision.
     start_us: u64,
+    ends: MemberEnds,
+    next_query_us: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct MemberEnds {
     /// For each member that has answered, a time of this node's monotonic clock by which its measurement ends.
     ends_us: Vec<(NodeId, u64)>,
-    next_query_us: u64,
 }
 
 /// The keys that this node is about to expire, or whose deadlines it is about to correct.
@@ -107,6 +112,17 @@ fn find_remaining_ms(
     Some(measured_ms.max(deadline.unix_ms.saturating_sub(times_ms.1?)))
 }
 
+/// Returns for how long this node's measurement still runs. A member that has not executed the write may not have begun it.
+pub(super) fn answer_query(
+    query: &DurationQuery,
+    views: &Views,
+    ranges: &RangeTable,
+    context: &NodeContext,
+) -> Option<u64> {
+    let entry = ExpiringKey { deadline_ms: query.deadline_ms, key: query.key.clone() };
+    find_remaining_ms(&entry, &find_current_state(query.range, &entry, views, ranges)?, context)
+}
+
 /// Returns the time that has passed for the deadline of `state`.
 fn find_passed_ms(state: &ReadResult, context: &NodeContext) -> Option<u64> {
     let deadline = state.lifetime.find_deadline()?;
@@ -115,7 +131,7 @@ fn find_passed_ms(state: &ReadResult, context: &NodeContext) -> Option<u64> {
 
 /// Returns the Unix time, unless the clocks disagree or have jumped since the duration of `state` started. A correction
 /// would make such an error permanent.
-fn find_steady_time_ms(state: &ReadResult, context: &NodeContext) -> Option<u64> {
+pub(super) fn find_steady_time_ms(state: &ReadResult, context: &NodeContext) -> Option<u64> {
     let (clock, now_us) = (&context.deadline_clock, context.get_time_us());
     let passed_ms = clock.find_time_bounds(now_us).and(find_passed_ms(state, context))?;
     clock
@@ -123,19 +139,19 @@ fn find_steady_time_ms(state: &ReadResult, context: &NodeContext) -> Option<u64>
         .filter(|&unix_ms| unix_ms <= passed_ms + MAX_UNCORRECTED_EXCESS_MS)
 }
 
-impl Candidate {
-    fn record_answer(&mut self, member: NodeId, remaining_ms: u64, now_us: u64) {
+impl MemberEnds {
+    pub fn record_answer(&mut self, member: NodeId, remaining_ms: u64, now_us: u64) {
         if !self.has_answer(member) {
             self.ends_us.push((member, now_us.saturating_add(remaining_ms.saturating_mul(1000))));
         }
     }
 
-    fn has_answer(&self, member: NodeId) -> bool {
+    pub fn has_answer(&self, member: NodeId) -> bool {
         self.ends_us.iter().any(|&(node, _)| node == member)
     }
 
     /// Returns the monotonic time by which the measurements of a majority of `members` have ended.
-    fn find_majority_end_us(&mut self, members: &[NodeId]) -> Option<u64> {
+    pub fn find_majority_end_us(&mut self, members: &[NodeId]) -> Option<u64> {
         self.ends_us.sort_unstable_by_key(|&(_, end_us)| end_us);
         let mut ends_us = self.ends_us.iter().filter(|(node, _)| members.contains(node));
         ends_us.nth(members.len() / 2).map(|&(_, end_us)| end_us)
@@ -185,8 +201,14 @@ impl Confirmations {
     ) {
         self.last_token += 1;
         self.correction_count += usize::from(purpose == Purpose::Correction);
-        let candidate =
-            Candidate { range, entry, purpose, start_us, ends_us: Vec::new(), next_query_us: 0 };
+        let candidate = Candidate {
+            range,
+            entry,
+            purpose,
+            start_us,
+            ends: MemberEnds::default(),
+            next_query_us: 0,
+        };
         self.candidates.insert(self.last_token, candidate);
         self.visits.push(Reverse((0, self.last_token)));
     }
@@ -214,19 +236,21 @@ impl Confirmations {
             if let Some((state, range)) = state.zip(ranges.find(candidate.range)) {
                 let members = &range.data.nodes;
                 if let Some(remaining_ms) = find_remaining_ms(&candidate.entry, &state, context) {
-                    candidate.record_answer(own_id, remaining_ms, now_us);
+                    candidate.ends.record_answer(own_id, remaining_ms, now_us);
                 }
                 if candidate.next_query_us <= now_us {
                     candidate.next_query_us = now_us + QUERY_INTERVAL_US;
                     self.visits.push(Reverse((candidate.next_query_us, token)));
                     let ExpiringKey { deadline_ms, key } = candidate.entry.clone();
                     let query = DurationQuery { token, range: candidate.range, key, deadline_ms };
-                    for &member in members.iter().filter(|&&member| !candidate.has_answer(member)) {
+                    for &member in
+                        members.iter().filter(|&&member| !candidate.ends.has_answer(member))
+                    {
                         queries.entry(member).or_default().push(query.clone());
                     }
                 }
                 let waited_us = now_us.saturating_sub(candidate.start_us);
-                match (candidate.find_majority_end_us(members), candidate.purpose) {
+                match (candidate.ends.find_majority_end_us(members), candidate.purpose) {
                     (None, _) if waited_us < MAJORITY_TIMEOUT_US => continue,
                     (None, Purpose::Expiry) => {}
                     (None, Purpose::Correction) => {
@@ -254,7 +278,7 @@ impl Confirmations {
                             && end_ms > candidate.entry.deadline_ms + MAX_UNCORRECTED_EXCESS_MS
                         {
                             if waited_us < CORRECTION_DELAY_US
-                                && !members.iter().all(|&member| candidate.has_answer(member))
+                                && !members.iter().all(|&member| candidate.ends.has_answer(member))
                             {
                                 continue;
                             }
@@ -283,35 +307,17 @@ impl Confirmations {
         finished
     }
 
-    pub fn handle_message(
+    /// Takes the answer of `member` to the query with `token`.
+    pub(super) fn record_answer(
         &mut self,
-        sender: NodeId,
-        message: DurationMessage,
-        views: &Views,
-        ranges: &RangeTable,
-        context: &mut NodeContext,
+        token: u64,
+        member: NodeId,
+        remaining_ms: u64,
+        now_us: u64,
     ) {
-        match message {
-            DurationMessage::Queries { boot, queries } => {
-                // A member that has not executed the write may not have begun to measure it.
-                let find_answer = |DurationQuery { token, range, key, deadline_ms }| {
-                    let entry = ExpiringKey { deadline_ms, key };
-                    let state = find_current_state(range, &entry, views, ranges)?;
-                    Some((token, find_remaining_ms(&entry, &state, context)?))
-                };
-                let remaining_ms = queries.into_iter().filter_map(find_answer).collect();
-                let message = DurationMessage::Answers { boot, remaining_ms };
-                context.links.send_message(sender, &PeerMessage::Durations(message));
-            }
-            DurationMessage::Answers { boot, remaining_ms } if boot == context.get_boot() => {
-                for (token, remaining_ms) in remaining_ms {
-                    if let Some(candidate) = self.candidates.get_mut(&token) {
-                        candidate.record_answer(sender, remaining_ms, context.get_time_us());
-                        self.answered.insert(token);
-                    }
-                }
-            }
-            DurationMessage::Answers { .. } => {}
+        if let Some(candidate) = self.candidates.get_mut(&token) {
+            candidate.ends.record_answer(member, remaining_ms, now_us);
+            self.answered.insert(token);
         }
     }
 }

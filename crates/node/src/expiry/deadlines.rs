@@ -8,9 +8,11 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use epochkv_consensus::Release;
-use epochkv_kv::{HoldAction, Operation, TimeBounds};
+use epochkv_kv::{Expiry, HoldAction, HoldRequest, Operation, TimeBounds};
 
+use crate::clock::duration_writes::DurationKeys;
 use crate::context::NodeContext;
 use crate::requests::{check_local_id_time, find_local_id_time_ms};
 use crate::{ClusterVersion, Refusal, Request, Response};
@@ -46,16 +48,41 @@ pub(crate) struct WaitingRequests {
     memory_bytes: usize,
 }
 
-/// Calls `visit` for each operation of `request`, unless that is a request on a hold.
+/// Calls `visit` for each operation of `request` and its key, unless that is a request on a hold.
 #[inline]
-fn visit_operations(request: &mut Request, mut visit: impl FnMut(&mut Operation)) {
+fn visit_operations(request: &mut Request, mut visit: impl FnMut(&Bytes, &mut Operation)) {
     match request {
-        Request::Write(command) => visit(&mut command.operation),
-        Request::Batch(batch) => batch.steps.iter_mut().for_each(|step| visit(&mut step.operation)),
+        Request::Write(command) => visit(&command.key, &mut command.operation),
+        Request::Batch(batch) => {
+            batch.steps.iter_mut().for_each(|step| visit(&batch.key, &mut step.operation))
+        }
         Request::Transaction(transaction) => {
-            transaction.operations.iter_mut().for_each(|item| visit(&mut item.operation))
+            transaction.operations.iter_mut().for_each(|item| visit(&item.key, &mut item.operation))
         }
         _ => {}
+    }
+}
+
+fn has_duration(hold: &HoldRequest) -> bool {
+    matches!(hold.action, HoldAction::Create { .. } | HoldAction::Extend { .. })
+}
+
+/// Notes the keys to which `request` gives a duration, for [a check](super::resumed_writes) of its response.
+#[inline]
+pub(crate) fn register_durations(call_id: u64, request: &mut Request, context: &mut NodeContext) {
+    let mut keys = DurationKeys::new();
+    match request {
+        Request::Hold(hold, _) => keys.extend(has_duration(hold).then(|| hold.key.clone())),
+        _ => visit_operations(request, |key, operation| {
+            if let Some(Expiry::Relative(_)) = operation.find_timed_expiry_mut() {
+                keys.push(key.clone());
+            }
+        }),
+    }
+    // The check needs probes. An earlier version has only gossip, which would take over a second.
+    if !keys.is_empty() && context.get_cluster_version() >= ClusterVersion::V6 {
+        let now_us = context.get_time_us();
+        context.outbox.duration_writes.add_write(call_id, keys, now_us);
     }
 }
 
@@ -63,15 +90,12 @@ fn visit_operations(request: &mut Request, mut visit: impl FnMut(&mut Operation)
 #[inline]
 fn find_time_dependence(request: &mut Request, context: &NodeContext) -> Option<bool> {
     match request {
-        Request::Hold(hold, _) => {
-            matches!(hold.action, HoldAction::Create { .. } | HoldAction::Extend { .. })
-                .then_some(false)
-        }
+        Request::Hold(hold, _) => has_duration(hold).then_some(false),
         // A backup gets the measurements as Unix times.
         Request::Copy(_) => context.durations.has_uncompared_measurements().then_some(true),
         _ => {
             let mut dependence = None;
-            visit_operations(request, |operation| {
+            visit_operations(request, |_, operation| {
                 if operation.find_timed_expiry_mut().is_some() {
                     dependence = dependence.max(Some(operation.compares_duration()));
                 }
@@ -89,7 +113,7 @@ pub(crate) fn assign_deadlines(
     context: &NodeContext,
 ) -> Result<(), Refusal> {
     let (mut result, mut is_supported) = (Ok(()), true);
-    visit_operations(request, |operation| {
+    visit_operations(request, |_, operation| {
         if let Some(expiry) = operation.find_timed_expiry_mut() {
             result = get_time_bounds(context).map(|bounds| expiry.assign_time(bounds));
             if operation.apply_clock_steps(&context.deadline_clock.list_steps())

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use epochkv_consensus::RangeId;
 use epochkv_kv::{
     Command, ExpiringKey, Hold, LifetimeOperation, ReadResult, Store, TransactionStatus,
-    WriteStatus, format_request_id,
+    WriteStatus,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::TIMER_TOKEN_FLAG;
 use super::confirmations::{Confirmations, Decision, Purpose, find_current_state};
@@ -238,9 +238,7 @@ impl ExpiryTimer {
     fn create_identity(&mut self, id_time_ms: u64, context: &NodeContext) -> (u64, Bytes) {
         self.last_token += 1;
         let token = self.last_token | TIMER_TOKEN_FLAG;
-        let identity = [context.get_own_id().0.into(), context.get_boot().0, token];
-        let random = xxh3_128(identity.map(u64::to_le_bytes).as_flattened());
-        (token, format_request_id(id_time_ms, random))
+        (token, super::create_request_id(id_time_ms, token, context))
     }
 
     fn start_correction(

@@ -23,7 +23,7 @@ pub(crate) use self::compression::{compress_body, decompress_body};
 pub use self::frame::FrameError;
 pub(crate) use self::frame::*;
 pub(crate) use self::measurement::{MeasurementEnd, MeasurementId, MeasurementRecord};
-pub(crate) use self::record::{LogRecord, Metadata, SnapshotChunk};
+pub(crate) use self::record::{LogRecord, Metadata, SavedStep, SnapshotChunk};
 pub(crate) use self::relay::{Envelope, RelayPath, RelayedMessage};
 pub(crate) use self::restarts::{BootHash, RestartHistory, list_named_boots};
 pub(crate) use self::snapshot::*;

@@ -74,6 +74,20 @@ pub(crate) struct MetadataExtension {
     pub grants_local_reads: bool,
     /// Since cluster version 6: the `cluster_name` of the latest boot, by which a salvage recognizes a copy of the cluster.
     pub cluster_name: Option<String>,
+    /// Since cluster version 6.
+    pub unsettled_steps: Vec<SavedStep>,
+}
+
+/// A forward step of most clocks that has not settled. The durations from before it keep their time after a restart too.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SavedStep {
+    /// See [`epochkv_kv::ClockStep::last_start_ms`].
+    pub last_start_ms: u64,
+    pub length_ms: u64,
+    /// The Unix time of this record, with the step.
+    pub saved_at_ms: u64,
+    /// The Unix time at which it has settled, with the step.
+    pub settled_at_ms: u64,
 }
 
 /// What the latest starts have found at the end of the log.

@@ -190,8 +190,7 @@ impl Node {
 
     /// Returns whether no request is in flight, and [`Self::has_left_epochs`].
     pub fn is_handed_over(&self) -> bool {
-        self.requests.get_count() + self.expiry.holds.get_count() + self.expiry.waiting.get_count()
-            == 0
+        self.requests.get_count() + self.expiry.count_requests(&self.context) == 0
             && self.has_left_epochs()
     }
 

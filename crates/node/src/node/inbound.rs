@@ -5,7 +5,7 @@ use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId, Release,
 use super::streams::ReceivedProposal;
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
-use crate::expiry::{ClientRequest, assign_deadlines};
+use crate::expiry::{ClientRequest, assign_deadlines, register_durations};
 use crate::format::{
     CompactDecoder, FrameHeader, FrameKind, HEAD_SIZE, LinkHeader, PeerMessage, PromiseDate,
     RelayPath, StreamItem, decompress_body,
@@ -48,6 +48,7 @@ impl Node {
     pub(super) fn start_client_request(&mut self, call: ClientRequest) {
         let ClientRequest { client, is_ordered, call_id, mut request } = call;
         let caller = Caller::Client { client, call_id, is_ordered };
+        register_durations(call_id, &mut request, &mut self.context);
         if matches!(request, Request::Hold(..)) {
             let (expiry, mut parts) = self.borrow_expiry();
             return expiry.holds.start_request(call_id, request, &mut parts);
@@ -181,12 +182,7 @@ impl Node {
         if let Some(heartbeat) = &header.heartbeat {
             let boot = header.source.boot;
             self.failure_detector.record_heartbeat(sender, boot, heartbeat.sent_at_us, now_us);
-            self.context.deadline_clock.record_heartbeat(
-                sender,
-                boot,
-                heartbeat.sent_at_us,
-                now_us,
-            );
+            self.context.record_peer_time(sender, boot, heartbeat.sent_at_us);
         } else if arrival.is_in_order && header.channel == Channel::Control {
             self.failure_detector.record_leading_frame(sender, now_us);
         }
@@ -327,9 +323,9 @@ impl Node {
             }
             PeerMessage::MoveCheck(id, check) => self.handle_move_check(sender, id, check),
             PeerMessage::Durations(message) => {
-                let Self { expiry, transactions, ranges, context, .. } = self;
-                let confirmations = &mut expiry.timer.confirmations;
-                confirmations.handle_message(sender, message, &transactions.views, ranges, context)
+                let Self { expiry, transactions, ranges, requests, context, .. } = self;
+                let mut parts = crate::transactions::NodeParts { ranges, requests, context };
+                expiry.handle_message(sender, message, &transactions.views, &mut parts)
             }
             PeerMessage::Watch(message) => self.watches.handle_message(*message, &mut self.context),
             PeerMessage::QueryHolding(id) => {

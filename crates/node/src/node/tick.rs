@@ -70,6 +70,7 @@ impl Node {
         transactions.handle_tick(&mut parts);
         self.handle_expiry_responses();
         self.expiry.holds.handle_tick(TICK_US, &mut self.context);
+        self.expiry.resumed_writes.handle_tick(TICK_US, &mut self.context);
         self.context.exchange_fullness();
         self.maintain_files();
         self.context.monitor_failed_neighbors();

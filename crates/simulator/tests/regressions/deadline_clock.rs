@@ -158,6 +158,24 @@ fn duration_keeps_its_time_through_a_forward_step_and_a_rolling_restart() {
     assert_change_time(&run_script(LEADER, &script), None, 40_000..40_900);
 }
 
+/// The clocks keep the step, or return while the nodes are down, or return before.
+#[test]
+fn duration_keeps_its_time_through_a_forward_step_and_a_restart_of_all_nodes() {
+    for (step_ms, return_ms) in
+        [(3_600_000, None), (3_600_000, Some(19_000)), (16_000, Some(14_000))]
+    {
+        let script = [
+            send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(40_000)),
+            set_wall_offsets(10_000, 1..=5, step_ms),
+            return_ms.map_or(Vec::new(), |time_ms| set_wall_offsets(time_ms, 1..=5, 0)),
+            inject_fault(18_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 3_000),
+            inject_fault(28_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 300),
+            poll_key("lock", 35_000..47_000),
+        ];
+        assert_change_time(&run_script(LEADER, &script), None, 45_000..45_900);
+    }
+}
+
 #[test]
 fn extension_after_a_forward_step_compares_the_remaining_times() {
     for (ttl_ms, end_ms) in [(2_000, 25_000), (15_000, 29_000)] {
@@ -271,12 +289,12 @@ fn conditions_on_a_duration_compare_the_true_times() {
     }
 }
 
-/// The stored deadline is 12 s after [`RESUME_MS`] until its correction, and the duration ends after 20 s.
-fn postpone_early_deadline() -> RunReport {
-    let (expiry, condition) = (Expiry::from_ttl_ms(15_000), ExpiryCondition::Later);
+/// The duration ends 20 s after [`RESUME_MS`], and its first deadline is early by `stop_ms`.
+fn postpone_early_deadline(stop_ms: u64, ttl_ms: u64) -> RunReport {
+    let (expiry, condition) = (Expiry::from_ttl_ms(ttl_ms), ExpiryCondition::Later);
     let change = LifetimeOperation::SetExpiry { expiry, condition, returns_previous: false };
     let script = [
-        pause_machine(8_000),
+        pause_machine(stop_ms),
         send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(20_000)),
         send_write(RESUME_MS + 1_500, "lock", change),
         poll_key("lock", RESUME_MS + 14_000..RESUME_MS + 23_000),
@@ -284,17 +302,67 @@ fn postpone_early_deadline() -> RunReport {
     run_script(LEADER, &script)
 }
 
+/// The short suspension gets no correction, so its condition is met.
 #[test]
 fn later_deadline_shortens_no_duration_that_started_after_a_suspension() {
-    assert_change_time(&postpone_early_deadline(), None, RESUME_MS + 20_000..RESUME_MS + 22_000);
+    for (stop_ms, ttl_ms) in [(8_000, 15_000), (400, 18_120)] {
+        let report = postpone_early_deadline(stop_ms, ttl_ms);
+        assert_change_time(&report, None, RESUME_MS + 20_000..RESUME_MS + 22_000);
+    }
 }
 
-/// A known issue: the condition is evaluated on the stored deadline.
+#[test]
+fn condition_compares_the_true_end_of_a_duration_that_started_after_a_suspension() {
+    let statuses = &list_write_statuses(&postpone_early_deadline(8_000, 15_000))[3..];
+    assert!(
+        statuses == [WriteStatus::ConditionFailed],
+        "Response at the end: the condition has {statuses:?}"
+    );
+}
+
+/// A known issue: a deadline that is early by up to 500 ms is not corrected.
 #[test]
 #[should_panic(expected = "the condition has [Applied]")]
-fn condition_compares_the_true_end_of_a_duration_that_started_after_a_suspension() {
-    let statuses = &list_write_statuses(&postpone_early_deadline())[3..];
+fn condition_compares_the_true_end_of_a_duration_that_started_after_a_short_suspension() {
+    let statuses = &list_write_statuses(&postpone_early_deadline(400, 18_120))[3..];
     assert!(statuses == [WriteStatus::ConditionFailed], "the condition has {statuses:?}");
+}
+
+/// Returns the stored deadlines that the reads of `report` have found.
+fn list_read_deadlines_ms(report: &RunReport) -> Vec<u64> {
+    let deadlines = report.scripted_responses.iter().filter_map(|response| match response {
+        Some(Response::Get(state)) => state.lifetime.find_deadline(),
+        _ => None,
+    });
+    deadlines.map(|deadline| deadline.unix_ms).collect()
+}
+
+/// The reads precede the members' correction. A write that is in flight during the
+/// suspension keeps its deadline.
+#[test]
+fn resumed_node_corrects_only_its_early_deadlines() {
+    for protocol in PROTOCOLS {
+        for (stop_ms, write_ms) in
+            [(8_000, RESUME_MS + 1), (900, RESUME_MS + 1), (8_000, RESUME_MS - 8_005)]
+        {
+            let script = [
+                pause_machine(stop_ms),
+                send_expiring_put(write_ms, Expiry::from_ttl_ms(20_000)),
+                create_hold(RESUME_MS + 2, 0, write_ms + 20_000 - RESUME_MS),
+                poll_key("lock", RESUME_MS + 1_900..RESUME_MS + 1_901),
+                poll_key("hold/0", RESUME_MS + 1_900..RESUME_MS + 1_901),
+            ];
+            let deadlines_ms = list_read_deadlines_ms(&run_script(protocol.clone(), &script));
+            let end_ms = START_WALL_MS + write_ms + 20_000;
+            assert!(
+                deadlines_ms.len() == 2
+                    && deadlines_ms
+                        .iter()
+                        .all(|time_ms| (end_ms..end_ms + 2_000).contains(time_ms)),
+                "Response at the end: {deadlines_ms:?}, expected {end_ms} for {protocol:?} {stop_ms}"
+            );
+        }
+    }
 }
 
 /// The holds are divided among all members, so the resumed one expires some.

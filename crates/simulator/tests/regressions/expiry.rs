@@ -14,7 +14,7 @@ use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, TransactionKind}
 
 use super::scripts::*;
 
-const PROTOCOLS: [PinnedProtocol; 3] =
+pub(super) const PROTOCOLS: [PinnedProtocol; 3] =
     [LEADER, PinnedProtocol::Timestamp, PinnedProtocol::Dependency];
 pub(super) const CAPACITY: i64 = 10_000;
 const POLL_INTERVAL_MS: u64 = 100;
