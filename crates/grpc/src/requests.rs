@@ -156,7 +156,10 @@ pub fn encode_outcome(mut response: Response, generated_id: Bytes, node: &NodeHa
             "request_id is that of a Redis script that ran again after a conflict; send RESOLVE through the Redis protocol".into(),
         )
         .into(),
-        Response::Write(result) => Reply::from(result.into_resolution()).into(),
+        Response::Write(result) => match result.into_resolution() {
+            Ok(result) => Reply::from(result).into(),
+            Err(message) => epochkv_node::Refusal::Invalid(message.into()).into(),
+        },
         Response::Transaction(result) => Reply::Transaction(result).into(),
         Response::Hold(result) => Reply::Hold(*result).into(),
         Response::Scan(page) => Reply::Scan(page).into(),
@@ -177,5 +180,28 @@ fn find_deadline_mut(response: &mut Response) -> Option<&mut Deadline> {
         }) => Some(deadline),
         Response::Hold(result) => result.hold.as_mut().map(|(_, deadline)| deadline),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use epochkv_kv::DeadlineTime;
+
+    use super::*;
+
+    #[test]
+    fn read_of_a_deadline_is_refused_until_the_node_has_read_other_clocks() {
+        let node = NodeHandle::create_without_core();
+        let encode_read = |lifetime| {
+            let state = ReadResult { value: Some("1".into()), version: 1, lifetime };
+            encode_outcome(Response::Get(state), Bytes::new(), &node)
+        };
+        let expiring = Lifetime::Expiring(Deadline { unix_ms: 2_000, ttl_ms: 1_000 });
+        let refusal = Outcome::from(epochkv_node::Refusal::Unavailable);
+        assert_eq!(encode_read(expiring), refusal);
+        assert_ne!(encode_read(Lifetime::Unlimited), refusal);
+        let time = DeadlineTime { start_ms: 1_000, passed_ms: None, steps: Vec::new() };
+        node.set_deadline_time(Some((time, 0)));
+        assert_ne!(encode_read(expiring), refusal);
     }
 }

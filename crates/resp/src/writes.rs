@@ -237,7 +237,10 @@ impl WriteFormat {
             (Self::Fields, _) if result.is_script_conflict() => Reply::from_error(
                 "UNKNOWN the ID is that of a script that ran again; send RESOLVE without other writes on the key",
             ),
-            (Self::Fields, _) => format_fields(result.into_resolution()),
+            (Self::Fields, _) => match result.into_resolution() {
+                Ok(result) => format_fields(result),
+                Err(message) => Reply::from_error(format_args!("UNKNOWN {message}")),
+            },
             (_, WriteStatus::NotAnInteger) => {
                 Reply::from_error(CommandError::NotAnInteger("value"))
             }

@@ -8,11 +8,11 @@ Found by an independent test of the clients, by a model.
 
 **Fix.** The receipt on each key says whether the script has changed any key, and both frontends report `aborted` if not. See [the design](../../script-request-records.md).
 
-A record from below cluster version 6 lacks that fact. It is `aborted` only on the script's first key, if that is unchanged and the stored reply is one of the node's refusals. Otherwise it stays `applied`, and a retry gets the reply.
+A record from below cluster version 6 lacks that fact. It is `aborted` only on the script's first key, if that is unchanged and the stored reply is one of the node's refusals. It is `applied` on a key that the script has changed. On any other key the resolve is refused, because "sold out" and a change of another key leave the same record. A retry gets the reply.
 
 ## Record
 
 - Class: A
-- State: Fixed for records of cluster version 6
-- Test: `script_is_resolved_as_applied_on_each_key_exactly_if_it_has_changed_one`
-- Cost of the fix: A script that succeeds without a write is resolved as `aborted`
+- State: Fixed
+- Test: `script_is_resolved_as_applied_on_each_key_exactly_if_it_has_changed_one`, `record_of_version_5_on_an_unchanged_key_is_not_resolved_as_applied`
+- Cost of the fix: A script that succeeds without a write is resolved as `aborted`. One from below cluster version 6 cannot be resolved on an unchanged key.

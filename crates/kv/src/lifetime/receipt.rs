@@ -8,6 +8,8 @@ use crate::{ReadResult, WriteResult, WriteStatus};
 const ERROR_REPLY_TAG: u8 = 4;
 /// The end of each error with which release 0.4.0 has refused a script.
 const REFUSAL_SUFFIX: &[u8] = b"has had no effect";
+const UNKNOWN_EFFECT_MESSAGE: &str = "the script ran below cluster version 6 and did not change this key, \
+    so its record does not show its effect; repeat it with its ID, or resolve a key that it writes";
 
 /// What the receipt on each key of a script says about the whole script.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,8 +61,10 @@ impl WriteResult {
     ///
     /// The record of a script keeps only the write or check of this key, because the script's reply can hold values of keys
     /// that the client may not read. It is aborted if the script has changed no key. An encoded lifetime is omitted too.
-    pub fn into_resolution(mut self) -> Self {
-        let Some(results) = self.decode_operation_results() else { return self };
+    ///
+    /// The error is the message for a record from below cluster version 6 that does not show whether the script has had an effect.
+    pub fn into_resolution(mut self) -> Result<Self, &'static str> {
+        let Some(results) = self.decode_operation_results() else { return Ok(self) };
         let mut results = &results[..];
         if let [first, .., last] = results
             && let Some((kind, reply)) = first.find_receipt()
@@ -70,7 +74,9 @@ impl WriteResult {
             let has_effect = match kind {
                 ReceiptKind::Changed => true,
                 ReceiptKind::Unchanged => false,
-                ReceiptKind::Chained => last.version != first.version || !is_refusal,
+                ReceiptKind::Chained if last.version != first.version => true,
+                ReceiptKind::Chained if is_refusal => false,
+                ReceiptKind::Chained => return Err(UNKNOWN_EFFECT_MESSAGE),
             };
             self.status = if has_effect { self.status } else { WriteStatus::ConditionFailed };
             results = std::slice::from_ref(last);
@@ -83,6 +89,6 @@ impl WriteResult {
             }
             writer.push_result(result);
         }
-        writer.finish_result(self)
+        Ok(writer.finish_result(self))
     }
 }

@@ -297,15 +297,27 @@ fn commit_of_version_6_gets_the_record_of_a_commit_of_version_5() {
 fn resolution_of_a_record_of_version_5_omits_the_reply_and_reports_a_refusal() {
     let check = Operation::Check { condition: Condition::Always };
     for (receipt, last, expected_status) in [
-        ("script\x02\x06secret", check.clone(), WriteStatus::Applied),
+        ("script\x02\x06secret", create_add(1), WriteStatus::Applied),
         ("script\x04\x18secret has had no effect", check, WriteStatus::ConditionFailed),
         ("script\x04\x18secret has had no effect", create_add(1), WriteStatus::Applied),
     ] {
         let first = LifetimeOperation::StoreReceipt { call_hash: 1, receipt: receipt.into() };
-        let result = commit_script(&mut Store::new(0), "id", first, last).into_resolution();
+        let result =
+            commit_script(&mut Store::new(0), "id", first, last).into_resolution().unwrap();
         let operations = result.decode_operation_results().unwrap();
         assert_eq!((result.status, operations.len()), (expected_status, 1), "{receipt}");
         assert_eq!(operations[0].previous_value, None);
+    }
+}
+
+/// The script may have returned "sold out", or have changed another key.
+#[test]
+fn record_of_version_5_on_an_unchanged_key_is_not_resolved_as_applied() {
+    for receipt in ["script\x02\x08sold out", "script"] {
+        let first = LifetimeOperation::StoreReceipt { call_hash: 1, receipt: receipt.into() };
+        let check = Operation::Check { condition: Condition::Always };
+        let result = commit_script(&mut Store::new(0), "id", first, check).into_resolution();
+        assert!(result.is_err(), "{receipt}: {result:?}");
     }
 }
 
