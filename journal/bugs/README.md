@@ -284,7 +284,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed for tokens |
 | A | [`EXEC` applied half of a transaction that had a time above 2^52 ms](redis/multi-incompatible-command-applies-half.md) | Fixed |
 | A | [`INCRBY` reported a success that had not happened](redis/incrby-false-success.md) | Fixed |
-| A | [`RESOLVE` said `applied` for a script without effect](redis/resolve-confirms-script-without-effect.md) | Fixed for records of cluster version 6 |
+| A | [`RESOLVE` said `applied` for a script without effect](redis/resolve-confirms-script-without-effect.md) | Fixed |
 | A | [`table.insert` with a fractional index lost an element](redis/script-replaced-functions.md) | Fixed |
 | B | [A Redis connection kept its largest input buffer](redis/redis-input-buffer.md) | Fixed |
 | B | [A large Redis pipeline deadlocked](redis/redis-pipeline-deadlock.md) | Fixed |
@@ -294,7 +294,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [One `SCAN MATCH` blocked a node for seconds](redis/redis-match-blocks-node.md) | Fixed |
 | B | [The outcome of a script with many conflicts could never be learned](redis/script-chain-outlasts-timeout.md) | Fixed |
 | C | [A connection with many unknown transactions cancelled their IDs](redis/client-ids-cancelled-in-background.md) | Fixed |
-| C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Open |
+| C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Fixed |
 | C | [A script's limit of written values counted other scripts](redis/script-limit-counts-its-round.md) | Fixed |
 | C | [A script's own error `UNAVAILABLE` failed the connection's later commands](redis/script-error-fails-later-commands.md) | Fixed |
 | C | [The immediate retry of a script cancelled its own ID](redis/script-retry-cancels-itself.md) | Fixed |

@@ -65,9 +65,19 @@ impl<'a> Session<'a> {
         self.client.version
     }
 
-    /// Returns whether the client's library sends a whole pipeline again after a timeout.
-    pub fn resends_pipelines(&self) -> bool {
-        self.client.library == ClientLibrary::GoRedis
+    pub fn get_library(&self) -> ClientLibrary {
+        self.client.library
+    }
+
+    /// Returns whether a `WATCH` of redis-py has not succeeded. After its error, that library returns the connection to its
+    /// pool without `UNWATCH`. It awaits each `WATCH`, whereas others can have sent a transaction behind it.
+    pub fn has_abandoned_watch(&self) -> bool {
+        self.client.library == ClientLibrary::RedisPy && self.transaction.has_unsuccessful_watch()
+    }
+
+    /// Runs when all commands are answered.
+    pub fn remove_failed_watches(&mut self) {
+        self.transaction.remove_failed_watches();
     }
 
     /// Returns the memory of the watched keys and of the commands since `MULTI`.

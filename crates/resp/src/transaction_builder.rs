@@ -58,6 +58,13 @@ pub struct TransactionBuilder {
     access_error: Option<CommandError>,
 }
 
+fn compute_watched_size(keys: &BTreeMap<Bytes, WatchedVersion>) -> usize {
+    match keys.is_empty() {
+        true => 0,
+        false => TransactionTask::new(TransactionKind::Exec, keys.clone(), Vec::new(), None).size,
+    }
+}
+
 impl QueuedCommands {
     fn set_request_id(&mut self, request_id: Option<Bytes>) -> Result<(), CommandError> {
         match request_id {
@@ -110,6 +117,20 @@ impl TransactionBuilder {
     /// Makes the next transaction fail, unless `UNWATCH` precedes it.
     pub fn record_refused_watch(&mut self) {
         self.has_refused_watch = true;
+    }
+
+    /// Returns whether a `WATCH` outside a transaction has failed, or has no reply yet.
+    pub fn has_unsuccessful_watch(&self) -> bool {
+        !self.is_open()
+            && (self.has_refused_watch
+                || self.watched_keys.values().any(|version| version.get().is_none()))
+    }
+
+    /// Keeps only the keys whose versions a `WATCH` has read. None may be in flight.
+    pub fn remove_failed_watches(&mut self) {
+        self.watched_keys.retain(|_, version| version.get().is_some());
+        self.watched_size = compute_watched_size(&self.watched_keys);
+        (self.has_refused_watch, self.access_error) = (false, None);
     }
 
     /// Adds `keys` to the watched ones, and returns the task that reads their versions. A key keeps its first version.

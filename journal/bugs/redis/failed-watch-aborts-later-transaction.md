@@ -6,11 +6,12 @@ Found by an independent test of the clients, by a model.
 
 **Cause.** The keys of a failed `WATCH` stay watched, so that a transaction behind it never runs unguarded. redis-py sends no `UNWATCH` after such an error.
 
-**Not fixed.** Two fixes were rejected unbuilt, because they turn a false error into a lost update. Forgetting the keys leaves a client unguarded that has not awaited its `WATCH`. Closing the connection makes ioredis reconnect, and send unguarded.
-Forgetting them only for a client that has named redis-py, and has got the error before its next command, is untried.
+**Fix.** A connection that has named redis-py forgets the keys of a failed or refused `WATCH`, if the error is its last reply and its socket has no further input. That library awaits each `WATCH`, and raises its error.
+Doing so for every client would leave one unguarded that has not awaited its `WATCH`. Closing the connection makes ioredis reconnect, and send unguarded. A redis-py that sends no name still needs `UNWATCH`.
 
 ## Record
 
 - Class: C
-- State: Open
-- Test: `failed_watch_of_redis_py_does_not_guard_the_next_transaction`, which is expected to fail
+- State: Fixed
+- Test: `failed_watch_of_redis_py_does_not_guard_the_next_transaction`
+- Cost of the fix: A program that catches the error of `WATCH` and continues has no guard, as in Redis.

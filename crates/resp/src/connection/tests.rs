@@ -447,6 +447,7 @@ async fn go_redis_9_is_recognized_without_its_name() {
         ("hello 3\r\nping\r\ninfo", true),
         ("hello 3\r\nclient SETINFO LIB-NAME ioredis", false),
         ("hello 3\r\nselect 0\r\ninfo", false),
+        ("auth a b\r\nselect 0", true),
         ("HELLO 3", false),
         ("info\r\nhello 3", false),
     ] {
@@ -458,33 +459,69 @@ async fn go_redis_9_is_recognized_without_its_name() {
     }
 }
 
-/// A known issue: go-redis before 9 has no handshake, and looks like a client that streams a bulk load.
+/// go-redis before 9 has no handshake, and sends its commands in lower case.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "go-redis resends the pipeline")]
 async fn long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s() {
     let mut connection = TestConnection::with_command_limit(10);
-    let writes: String = (0..150).map(|index| format!("SET {index} 1\r\n")).collect();
+    let writes: String = (0..150).map(|index| format!("set {index} 1\r\n")).collect();
     let (_, duration) = run_pipeline(&mut connection, &writes).await;
     assert!(duration < Duration::from_secs(3), "go-redis resends the pipeline");
 }
 
-/// A known issue: redis-py returns the connection to its pool without `UNWATCH`. Forgetting the keys would leave the
-/// transaction of a client that has not awaited its `WATCH` unguarded.
+/// ioredis 6 without its name and its ready check starts like go-redis. Each write precedes the reply to the previous one.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the failed WATCH guards the transaction")]
-async fn failed_watch_of_redis_py_does_not_guard_the_next_transaction() {
+async fn busy_connection_that_looks_like_go_redis_gets_no_refusal() {
     let mut connection = TestConnection::new();
-    run_pipeline(&mut connection, "CLIENT SETINFO LIB-NAME redis-py\r\n").await;
-    let (_, tag, sink) = connection.submit_commands("WATCH a\r\n").await.remove(0);
-    sink.send(tag, Response::Refused(Refusal::Unavailable));
-    connection.run_connection(Duration::from_millis(10)).await;
-    assert_eq!(connection.read_error_code(), "-UNAVAILABLE");
-    let requests = connection.submit_commands("MULTI\r\nSET b 1\r\nEXEC\r\n").await;
-    let [(Request::Transaction(transaction), ..)] = &requests[..] else { unreachable!() };
-    assert!(transaction.has_one_key(), "the failed WATCH guards the transaction");
+    connection.submit_commands("hello 3\r\nping end\r\n").await;
+    while connection.read_line() != "end\r\n" {}
+    let mut requests = connection.submit_commands("set first 1\r\n").await;
+    for index in 0..20 {
+        connection.run_connection(Duration::from_millis(300)).await;
+        let next_requests = connection.submit_commands(&format!("set {index} 1\r\n")).await;
+        assert_eq!(next_requests.len(), 1, "write {index} was refused");
+        let (_, tag, sink) = std::mem::replace(&mut requests, next_requests).remove(0);
+        sink.send(tag, APPLIED);
+        connection.run_connection(Duration::from_millis(10)).await;
+        assert_eq!(connection.read_line(), "+OK\r\n");
+    }
 }
 
-/// go-redis has sent the pipeline again by then.
+/// No server can prevent this, because the pause looks like the time between two pipelines.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "go-redis resends the pipeline")]
+async fn long_pipeline_of_go_redis_with_a_pause_of_1_s_is_answered_within_3_s() {
+    let mut connection = TestConnection::with_command_limit(10);
+    run_pipeline(&mut connection, "CLIENT SETINFO LIB-NAME go-redis\r\n").await;
+    let start_time = get_time();
+    run_pipeline(&mut connection, "set a 1\r\n").await;
+    connection.run_connection(Duration::from_secs(1)).await;
+    let reads: String = (0..150).map(|index| format!("get {index}\r\n")).collect();
+    run_pipeline(&mut connection, &reads).await;
+    assert!(get_time() - start_time < Duration::from_secs(3), "go-redis resends the pipeline");
+}
+
+/// redis-py returns the connection to its pool without `UNWATCH`. A client that may not have awaited its `WATCH` stays guarded.
+#[tokio::test(start_paused = true)]
+async fn failed_watch_of_redis_py_does_not_guard_the_next_transaction() {
+    for (library, awaits_reply, is_guarded) in
+        [("redis-py", true, false), ("redis-py", false, true), ("ioredis", true, true)]
+    {
+        let mut connection = TestConnection::new();
+        run_pipeline(&mut connection, &format!("CLIENT SETINFO LIB-NAME {library}\r\n")).await;
+        let (_, tag, sink) = connection.submit_commands("WATCH a\r\n").await.remove(0);
+        if !awaits_reply {
+            connection.send_commands("MULTI\r\n");
+        }
+        sink.send(tag, Response::Refused(Refusal::Unavailable));
+        connection.run_connection(Duration::from_millis(10)).await;
+        assert_eq!(connection.read_error_code(), "-UNAVAILABLE");
+        let start = if awaits_reply { "MULTI\r\n" } else { "" };
+        let requests = connection.submit_commands(&format!("{start}SET b 1\r\nEXEC\r\n")).await;
+        let [(Request::Transaction(transaction), ..)] = &requests[..] else { unreachable!() };
+        assert_eq!(!transaction.has_one_key(), is_guarded, "{library}, {awaits_reply}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn write_without_an_id_behind_slow_reads_of_go_redis_is_refused() {
     let mut connection = TestConnection::with_command_limit(10);
