@@ -3,7 +3,10 @@
 use std::ops::RangeInclusive;
 
 use epochkv_consensus::{NodeId, PinnedProtocol, RangeId};
-use epochkv_kv::{Expiry, ExpiryCondition, HoldAction, Lifetime, LifetimeOperation, WriteStatus};
+use epochkv_kv::{
+    Command, Condition, Expiry, ExpiryCondition, HoldAction, Lifetime, LifetimeOperation,
+    WriteStatus,
+};
 use epochkv_node::{CopyRequest, Request, Response};
 use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, TransactionKind};
 
@@ -435,4 +438,25 @@ fn copy_for_a_backup_has_the_end_of_a_duration_that_started_after_a_suspension()
             "Response at the end: {ends_ms:?}, expected {expected_ms}"
         );
     }
+}
+
+/// Node 3 is an hour ahead, and nodes 1 and 2 are down while the write waits for the time.
+#[test]
+fn fast_clock_in_a_bare_majority_refuses_a_deadline() {
+    let (value, condition, expiry) = ("1".into(), Condition::Always, Expiry::from_ttl_ms(3_000));
+    let operation = LifetimeOperation::Put { value, condition, returns_previous: false, expiry };
+    let command =
+        Command { key: "lock".into(), request_id: "put".into(), operation: operation.into() };
+    let is_refused = |response: &Response| matches!(response, Response::Refused(_));
+    let script = [
+        set_wall_offsets(START_MS, [3], 3_600_000),
+        inject_fault(CREATION_MS, &[1, 2], NodeFault::Kill, 12_000),
+        inject_fault(CREATION_MS, &[3, 4, 5], NodeFault::Kill, 500),
+        create_script(
+            11_000,
+            Action::CheckResponse(NodeId(5), Request::Write(command), is_refused),
+        ),
+        poll_key("lock", 19_000..19_100),
+    ];
+    run_script(LEADER, &script);
 }
