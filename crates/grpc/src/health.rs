@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use epochkv_client::proto::{admin_server, key_value_server};
+use epochkv_client::proto::{CONNECTIVITY_SERVICE_NAME, admin_server, key_value_server};
 use epochkv_frontend::FrontendContext;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -29,6 +29,9 @@ impl HealthService {
                 self.context.shutdown.run_until_cancelled(is_ready).await.flatten().unwrap_or(false)
             }
             admin_server::SERVICE_NAME => true,
+            // A stopping node still finishes its requests, and a busy core must not delay this answer.
+            CONNECTIVITY_SERVICE_NAME if self.context.node.is_isolated() => false,
+            CONNECTIVITY_SERVICE_NAME => return ServingStatus::Serving,
             _ => return ServingStatus::ServiceUnknown,
         };
         if is_serving && !self.context.shutdown.is_cancelled() {

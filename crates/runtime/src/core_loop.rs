@@ -201,6 +201,7 @@ impl CoreLoop {
         self.handle.set_request_id_offset(self.node.get_request_id_offset_ms());
         self.handle.set_deadline_time(self.node.find_deadline_time());
         self.handle.set_cluster_version(self.node.get_cluster_version());
+        self.handle.set_isolated(self.node.is_isolated());
         self.check_identity(&outputs)?;
         self.release_outputs(outputs);
         let starts_sync = self.log_writer.is_syncing() && !was_syncing;

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicI64, AtomicU8, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -116,6 +116,7 @@ struct HandleState {
     /// [`Node::find_deadline_time`].
     deadline_time: Mutex<Option<(DeadlineTime, u64)>>,
     cluster_version: AtomicU8,
+    is_isolated: AtomicBool,
     memory_budget: MemoryBudget,
     watch_queue: WatchQueue,
 }
@@ -144,6 +145,7 @@ impl NodeHandle {
             request_id_offset_ms: AtomicI64::new(NO_OFFSET),
             deadline_time: Mutex::default(),
             cluster_version: AtomicU8::new(ClusterVersion::V1.0),
+            is_isolated: AtomicBool::new(false),
             memory_budget: MemoryBudget::new(buffer_bytes),
             watch_queue: WatchQueue::default(),
         }))
@@ -308,6 +310,16 @@ impl NodeHandle {
     /// Returns the cluster version that the core thread has published.
     pub fn get_cluster_version(&self) -> ClusterVersion {
         ClusterVersion(self.0.cluster_version.load(Ordering::Relaxed))
+    }
+
+    /// For the core thread: publishes [`Node::is_isolated`].
+    pub fn set_isolated(&self, is_isolated: bool) {
+        self.0.is_isolated.store(is_isolated, Ordering::Relaxed);
+    }
+
+    /// Returns [`Node::is_isolated`] as of the core thread's latest cycle.
+    pub fn is_isolated(&self) -> bool {
+        self.0.is_isolated.load(Ordering::Relaxed)
     }
 
     /// Returns whether the cluster version permits [`Request::Batch`].

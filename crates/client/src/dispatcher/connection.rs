@@ -11,15 +11,19 @@ use epochkv_kv::MAX_KEY_SIZE;
 use http_body_util::BodyExt;
 use prost::Message;
 use tokio::sync::mpsc;
-use tokio_stream::wrappers::ReceiverStream;
+use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 use tonic::{Streaming, codegen::http};
 use tower::ServiceExt;
 
-use super::{Event, send_window::SendWindow};
+use super::{
+    Event,
+    send_window::SendWindow,
+    silence_monitor::{SilenceMonitor, check_connectivity},
+};
 use crate::{
     Error, ReadShedder, Refusal, RefusalReason,
     proto::{self, RequestBatch, ResponseBatch, key_value_client::KeyValueClient},
-    transport::{Connector, MAX_RESPONSE_SIZE},
+    transport::{Connection, Connector, MAX_RESPONSE_SIZE},
 };
 
 /// The tag of a probe. No request has it.
@@ -104,6 +108,8 @@ pub(super) struct NodeConnection {
     /// Whether the stream is congested, and the overload has lasted long enough to refuse the requests that wait.
     pub(super) is_shedding: bool,
     pub(super) partial_batch_time: PartialBatchTime,
+    /// The time until which a large request may be on its way to the node.
+    pub(super) uploads_until: Option<Instant>,
     state: State,
     /// The shortest time that a stream took to open, which measures the distance to the node.
     open_duration: Duration,
@@ -132,6 +138,7 @@ impl NodeConnection {
             is_congested: false,
             is_shedding: false,
             partial_batch_time: PartialBatchTime::default(),
+            uploads_until: None,
             state: State::Closed,
             open_duration: OPEN_TIMEOUT,
             unanswered_count: 0,
@@ -217,6 +224,12 @@ impl NodeConnection {
     pub(super) fn is_receiving_slowly(&self, now: Instant, duration: Duration) -> bool {
         self.last_response_at.is_none_or(|response_at| response_at + duration <= now)
             && self.partial_batch_time.get_time().is_some_and(|time| now < time + duration)
+    }
+
+    /// Returns whether a large request or response may be in transit, which delays a health check on a slow link.
+    pub(super) fn has_large_transfer(&self, now: Instant) -> bool {
+        self.uploads_until.is_some_and(|until| now < until)
+            || self.partial_batch_time.get_time().is_some()
     }
 
     /// Suspects the node if no request at all has had a result for `duration`, and none is arriving.
@@ -354,23 +367,60 @@ impl StreamTask {
     async fn forward_responses(&self) -> Result<(), Error> {
         let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
         let started_at = Instant::now();
-        let opening = tokio::time::timeout(OPEN_TIMEOUT, self.open_stream(receiver)).await;
-        let mut responses = opening.map_err(|_| {
+        let monitor = SilenceMonitor::new(self.connector.options.hedge_delay);
+        let opening =
+            tokio::time::timeout(OPEN_TIMEOUT, self.open_stream(receiver, monitor.clone())).await;
+        let (connection, responses) = opening.map_err(|_| {
             Error::unknown(format!("{} did not answer within {OPEN_TIMEOUT:?}", self.address))
         })??;
-        let mut event = Event::Opened(self.index, sender, started_at.elapsed());
-        while self.events.send(event).await.is_ok() {
-            let ended = || Error::unknown(format!("{} ended the stream", self.address));
-            event = Event::Responses(self.index, responses.message().await?.ok_or_else(ended)?);
-            self.partial_batch_time.set_time(None);
+        let open_duration = started_at.elapsed();
+        let _ = self.events.send(Event::Opened(self.index, sender, open_duration)).await;
+        tokio::select! {
+            biased;
+            result = self.receive_responses(responses, &monitor) => result,
+            () = self.report_failures(connection, open_duration, &monitor) => Ok(()),
         }
-        Ok(())
+    }
+
+    async fn receive_responses(
+        &self,
+        mut responses: Streaming<ResponseBatch>,
+        monitor: &SilenceMonitor,
+    ) -> Result<(), Error> {
+        loop {
+            let ended = || Error::unknown(format!("{} ended the stream", self.address));
+            let batch = responses.message().await?.ok_or_else(ended)?;
+            self.partial_batch_time.set_time(None);
+            monitor.record_responses(batch.responses.len());
+            if self.events.send(Event::Responses(self.index, batch)).await.is_err() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sends at most one [`Event::CheckFailed`] per silence.
+    async fn report_failures(
+        &self,
+        connection: Connection,
+        open_duration: Duration,
+        monitor: &SilenceMonitor,
+    ) {
+        loop {
+            monitor
+                .wait_for_failure(open_duration, || check_connectivity(connection.clone()))
+                .await;
+            if self.events.send(Event::CheckFailed(self.index)).await.is_err() {
+                return;
+            }
+            monitor.wait_for_response().await;
+        }
     }
 
     async fn open_stream(
         &self,
         batches: mpsc::Receiver<RequestBatch>,
-    ) -> Result<Streaming<ResponseBatch>, Error> {
+        monitor: SilenceMonitor,
+    ) -> Result<(Connection, Streaming<ResponseBatch>), Error> {
         // A malformed address is no fault of the requests, which another node can take.
         let connection = self.connector.connect(&self.address).await.map_err(|refusal| {
             match refusal.reason {
@@ -379,7 +429,7 @@ impl StreamTask {
             }
         })?;
         let time = self.partial_batch_time.clone();
-        let connection = connection.map_response(move |response: http::Response<_>| {
+        let service = connection.clone().map_response(move |response: http::Response<_>| {
             response.map(|body| {
                 BodyExt::map_frame(body, move |frame| {
                     time.set_time(Some(Instant::now()));
@@ -387,8 +437,12 @@ impl StreamTask {
                 })
             })
         });
-        let mut stub = KeyValueClient::new(connection).max_decoding_message_size(MAX_RESPONSE_SIZE);
-        Ok(stub.execute(ReceiverStream::new(batches)).await?.into_inner())
+        let mut stub = KeyValueClient::new(service).max_decoding_message_size(MAX_RESPONSE_SIZE);
+        let batches = ReceiverStream::new(batches).map(move |batch| {
+            monitor.record_requests(batch.requests.len());
+            batch
+        });
+        Ok((connection, stub.execute(batches).await?.into_inner()))
     }
 }
 

@@ -11,6 +11,7 @@ mod pending;
 mod retry_budget;
 mod router;
 mod send_window;
+mod silence_monitor;
 #[cfg(test)]
 mod tests;
 
@@ -81,6 +82,8 @@ enum Event {
     /// With the time that the opening took.
     Opened(ConnectionIndex, mpsc::Sender<RequestBatch>, Duration),
     Responses(ConnectionIndex, ResponseBatch),
+    /// The node of a silent stream does not answer a health check, or says that it is isolated.
+    CheckFailed(ConnectionIndex),
     Closed(ConnectionIndex, Error),
     Directory(DirectoryDelta),
     /// The node list now has the address of the node that it comes from.
@@ -291,6 +294,10 @@ impl Dispatcher {
             if pending.attempt_count == 1 { request_size / WRITE_SIZE_PER_HEDGE_DELAY } else { 0 };
         let delay = self.connector.options.hedge_delay * (hedge_count + upload_count) as u32;
         self.pending.set_timer(tag, self.now + delay);
+        if let Some(index) = index.filter(|_| request_size > MAX_HEDGED_WRITE_SIZE) {
+            let uploads_until = &mut self.router.connections[index].uploads_until;
+            *uploads_until = (*uploads_until).max(Some(self.now + delay));
+        }
         // The refusal of a hedge sets no timer, so it follows the one above.
         if let Some(index) = shedding_index {
             self.refuse_congested_attempt(index, tag);
@@ -339,6 +346,26 @@ impl Dispatcher {
         self.finish(tag, Err(Refusal { message, ..refusal }));
     }
 
+    /// Suspects the node `index`, whose check has failed, and hedges the requests that wait only for it.
+    ///
+    /// That costs no budget, which is smaller than the requests of a failed region. Instead a request gets only one such
+    /// hedge, and only to a node with capacity. The others keep their timers.
+    fn hedge_outstanding_requests(&mut self, index: ConnectionIndex) {
+        if self.router.connections[index].has_large_transfer(self.now) {
+            return;
+        }
+        self.router.connections[index].mark_suspected(self.now);
+        for tag in self.pending.list_outstanding(index) {
+            if self.pending.get_mut(tag).is_some_and(|pending| pending.attempt_count == 1)
+                && let Some(next) = self.choose_connection(tag)
+                && !self.router.connections[next].is_suspected()
+                && self.router.connections[next].has_capacity(self.now)
+            {
+                self.queue_attempt(tag, Some(next));
+            }
+        }
+    }
+
     /// Returns whether one more attempt may add to an overload.
     fn take_retry(&mut self) -> bool {
         !self.connector.options.sheds_load || self.retry_budget.take_retry()
@@ -362,6 +389,7 @@ impl Dispatcher {
                     self.handle_response(index, response);
                 }
             }
+            Event::CheckFailed(index) => self.hedge_outstanding_requests(index),
             Event::Closed(index, error) => self.handle_closed(index, error),
             Event::EndpointListed => {
                 self.router.uses_listed_addresses = true;

@@ -122,6 +122,39 @@ fn silent_node_is_hedged_with_the_same_id_and_the_first_result_wins() {
 }
 
 #[test]
+fn failed_check_hedges_each_request_once_without_budget() {
+    let mut harness = Harness::new();
+    exhaust_retry_budget(&mut harness);
+    harness.submit(create_write());
+    let first = harness.expect_attempt(Duration::ZERO);
+    harness.dispatcher.handle_event(Event::CheckFailed(first.0));
+    let second = harness.expect_attempt(Duration::ZERO);
+    assert_eq!(second, (1 - first.0, first.1.clone()));
+
+    harness.respond(&first, epochkv_api::Refusal::Unavailable);
+    harness.dispatcher.router.connections[first.0].record_result(harness.dispatcher.now);
+    harness.dispatcher.handle_event(Event::CheckFailed(second.0));
+    assert!(harness.advance_time(Duration::ZERO).is_empty());
+}
+
+#[test]
+fn failed_check_behind_a_large_request_is_ignored() {
+    let mut harness = Harness::new();
+    let value = vec![0; MAX_HEDGED_WRITE_SIZE].into();
+    let operation =
+        Operation::Put { value, condition: crate::Condition::Always, returns_previous: false };
+    harness.submit(Request::Write(Command {
+        key: "key".into(),
+        request_id: Bytes::new(),
+        operation,
+    }));
+    let (index, _) = harness.expect_attempt(Duration::ZERO);
+    harness.dispatcher.handle_event(Event::CheckFailed(index));
+    assert!(harness.advance_time(Duration::ZERO).is_empty());
+    assert!(!harness.dispatcher.router.connections[index].is_suspected());
+}
+
+#[test]
 fn refusal_after_an_unknown_attempt_is_unknown() {
     let fail_first_attempts: [fn(&mut Harness, &SentAttempt); 3] = [
         |harness, attempt| harness.respond(attempt, Outcome::Unknown(Default::default())),

@@ -45,6 +45,9 @@ pub const DEFAULT_SCAN_LIMIT: u32 = 1_000;
 /// The largest page size of a [`ScanRequest`].
 pub const MAX_SCAN_LIMIT: u32 = 10_000;
 
+/// The service of `grpc.health.v1.Health` that serves unless most of the node's peers have fallen silent.
+pub const CONNECTIVITY_SERVICE_NAME: &str = "epochkv.v1.Connectivity";
+
 /// The trailer that marks a failed call as refused. Its value is the name of a [`RefusalReason`].
 pub const REFUSAL_METADATA_KEY: &str = "epochkv-refusal";
 /// The trailer with the request ID of a write whose outcome is unknown.

@@ -3,12 +3,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use epochkv_client::proto::CONNECTIVITY_SERVICE_NAME;
 use epochkv_client::{Client, ClientOptions, Error, RefusalReason, WriteStatus};
 use epochkv_consensus::NodeId;
 use epochkv_local_cluster::ClusterController;
 use futures::{StreamExt, stream};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
 
-use crate::common::{TIMEOUT, connect_client, start_cluster, wait_until_ready};
+use crate::common::{TIMEOUT, connect_client, start_cluster, wait_until, wait_until_ready};
 
 const REGION: &str = "sydney";
 const WRITE_COUNT: i64 = 600;
@@ -56,6 +60,36 @@ async fn writes_apply_once_while_the_region_is_paused_isolated_killed_or_stopped
     cluster.start_nodes(&nodes).await.unwrap();
     let terminate = async { cluster.terminate_nodes(&nodes).await.unwrap() };
     increment_through_fault(&connect().await, "stopped", terminate).await;
+}
+
+#[tokio::test]
+async fn client_leaves_a_paused_node_before_the_hedge_delay() {
+    let cluster = start_cluster(5).await;
+    let options = cluster.get_client_options(Some(REGION)).unwrap();
+    // The timer of a hedge ends with the request, and the connection's pings fail after 7 s.
+    let timeout = Duration::from_millis(6_500);
+    let options = ClientOptions { timeout, hedge_delay: timeout, ..options };
+    let client = Client::connect(options).await.unwrap();
+    client.add("key", 1).await.unwrap();
+    cluster.pause_nodes(&list_region_nodes(&cluster)).await.unwrap();
+    assert_eq!(client.add("key", 1).await.unwrap().counter, Some(2));
+}
+
+#[tokio::test]
+async fn health_check_shows_whether_the_node_is_isolated() {
+    let cluster = start_cluster(5).await;
+    let mut health = HealthClient::new(super::connect_channel(&cluster).await);
+    let mut wait_for_status = async |expected| {
+        wait_until("the connectivity has the expected status", async || {
+            let request = HealthCheckRequest { service: CONNECTIVITY_SERVICE_NAME.into() };
+            health.check(request).await.unwrap().get_ref().status() == expected
+        })
+        .await
+    };
+    cluster.isolate_nodes(&[NodeId(1)]).await.unwrap();
+    wait_for_status(ServingStatus::NotServing).await;
+    cluster.heal_network().await.unwrap();
+    wait_for_status(ServingStatus::Serving).await;
 }
 
 #[tokio::test]

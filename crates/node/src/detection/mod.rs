@@ -116,6 +116,7 @@ pub(crate) struct FailureDetector {
     /// The CPU time of the node's thread since the previous flush.
     processor_time_us: u64,
     slow_batches: SlowBatches,
+    is_isolated: bool,
 }
 
 impl FailureDetector {
@@ -134,6 +135,7 @@ impl FailureDetector {
             stall_meter: StallMeter::default(),
             processor_time_us: 0,
             slow_batches: SlowBatches::default(),
+            is_isolated: false,
         }
     }
 
@@ -147,6 +149,12 @@ impl FailureDetector {
             .min(probe_at_us.unwrap_or(u64::MAX))
             .min(self.monitor_client.get_deadline_us())
             .min(self.monitor.get_deadline_us(self.read_at_us))
+    }
+
+    /// Returns whether at least three quarters of the ranges' other members are overdue. That is long before they are
+    /// suspected, since an error costs only hedged requests.
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated
     }
 
     /// Runs at the end of each flush, with the time at which the next one is due.
@@ -332,6 +340,12 @@ impl FailureDetector {
             let deadline_us = peer.get_deadline_us(read_at_us, may_report, timeouts);
             self.next_check_us = self.next_check_us.min(deadline_us);
         }
+        let is_overdue = |node: &NodeId| {
+            self.peers.get(node).is_some_and(|peer| peer.is_overdue(read_at_us, timeouts))
+        };
+        let overdue_count = iter_range_peers(context).filter(is_overdue).count();
+        self.is_isolated =
+            overdue_count > 0 && 4 * overdue_count >= 3 * iter_range_peers(context).count();
         has_changed
     }
 

@@ -115,6 +115,11 @@ impl PeerSilence {
         self.get_shared_timeout_us(timeouts) * 3 / 5
     }
 
+    /// Returns whether the silence up to `read_at_us` is long enough for a report.
+    pub fn is_overdue(&self, read_at_us: u64, timeouts: Timeouts) -> bool {
+        read_at_us >= self.arrivals.get_silent_since_us() + self.get_report_delay_us(timeouts)
+    }
+
     /// Returns when the silence, if it lasts, changes a result that was computed for `read_at_us`.
     pub fn get_deadline_us(&self, read_at_us: u64, may_report: bool, timeouts: Timeouts) -> u64 {
         let delays_us = [
@@ -134,7 +139,7 @@ impl PeerSilence {
         timeouts: Timeouts,
     ) -> Option<SilenceReport> {
         let (delay_us, arrivals) = (self.get_report_delay_us(timeouts), &self.arrivals);
-        let is_due = read_at_us >= arrivals.get_silent_since_us() + delay_us;
+        let is_due = self.is_overdue(read_at_us, timeouts);
         let stopped_by_us = arrivals.get_sent_at_us().saturating_add(delay_us);
         (is_due && !std::mem::replace(&mut self.has_sent_report, true)).then(|| SilenceReport {
             node,

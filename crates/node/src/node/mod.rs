@@ -223,6 +223,11 @@ impl Node {
         self.failure_detector.add_processor_time(duration_us);
     }
 
+    /// Returns whether most peers have fallen silent, so that clients should also send their requests elsewhere.
+    pub fn is_isolated(&self) -> bool {
+        self.failure_detector.is_isolated()
+    }
+
     /// Returns the highest processing delay of this node and its peers.
     pub fn get_max_processing_delay_ms(&self) -> u16 {
         self.context.links.get_max_processing_delay_ms(self.context.get_time_us())
