@@ -299,7 +299,7 @@ impl CoreLoop {
     /// Gives the node the time, and the frames that are due. After an error the process must exit without another flush.
     fn deliver_frames(&mut self) -> Result<(), ServerError> {
         // The clock is read after the frames have arrived. An earlier reading would shorten the grants that they renew.
-        let Inbox { frames, duplicates, .. } = self.sockets.take_inbox();
+        let Inbox { frames, duplicates, exited_nodes, .. } = self.sockets.take_inbox();
         self.read_clocks();
         if let Some(duplicates) = duplicates {
             self.node.set_duplicate_processes(duplicates);
@@ -313,6 +313,7 @@ impl CoreLoop {
                 }
             }
         }
+        exited_nodes.into_iter().for_each(|node| self.node.handle_peer_exit(node));
         Ok(())
     }
 

@@ -39,6 +39,7 @@ pub struct Inbox {
     pub frames: Vec<(Source, Vec<u8>)>,
     /// The result of [`Transport::take_changed_duplicates`].
     pub duplicates: Option<Vec<DuplicateProcess>>,
+    pub exited_nodes: Vec<NodeId>,
     frame_bytes: usize,
 }
 
@@ -49,6 +50,7 @@ impl Inbox {
         self.frames.append(&mut later.frames);
         self.frame_bytes += later.frame_bytes;
         self.duplicates = later.duplicates.or(self.duplicates.take());
+        self.exited_nodes.append(&mut later.exited_nodes);
         has_first_frame
     }
 }
@@ -106,7 +108,13 @@ impl Sockets {
         let now_us = get_monotonic_us();
         let frames: Vec<_> = std::iter::from_fn(|| self.transport.take_frame(now_us)).collect();
         let frame_bytes = frames.iter().map(|(_, frame)| frame.len()).sum();
-        Inbox { frames, duplicates: self.transport.take_changed_duplicates(), frame_bytes }
+        let exited_nodes = self.transport.take_exited_nodes();
+        Inbox {
+            frames,
+            duplicates: self.transport.take_changed_duplicates(),
+            exited_nodes,
+            frame_bytes,
+        }
     }
 
     /// The transport thread: serves the sockets until the sender of `commands` is dropped.

@@ -34,6 +34,7 @@ pub(crate) enum Input {
     /// The arguments of an administrator's `Node::set_drain_pause`.
     DrainPause(u64, bool),
     DiskFull(bool),
+    PeerExit(NodeId),
     FreeDiskSpace(u64),
     /// The resident memory and its limit, in bytes.
     ResidentMemory(u64, u64),
@@ -106,6 +107,7 @@ impl Process {
             Input::Initialize(genesis) => self.node.initialize(&genesis)?,
             Input::DeclareLost(node) => self.node.declare_lost(node),
             Input::DrainPause(id, is_paused) => _ = self.node.set_drain_pause(id, is_paused, true),
+            Input::PeerExit(peer) => self.node.handle_peer_exit(peer),
             Input::DiskFull(is_full) => self.node.set_disk_full(is_full),
             Input::ResidentMemory(bytes, limit_bytes) => {
                 self.node.record_resident_memory(bytes, limit_bytes)

@@ -137,6 +137,16 @@ fn failed_node_delays_no_write_beyond_750_ms() {
 }
 
 #[test]
+fn refused_connection_starts_the_recovery_without_any_timeout() {
+    for node in MEMBERS {
+        let mut trial = Trial { failure_timeout_ms: Some(8_000), ..Trial::new(&[node], 2_000) };
+        trial.add_action(0, Action::Fault(NodeId(node), NodeFault::Kill, 3_000_000));
+        trial.add_action(2, Action::ReportExit(NodeId(node - 5), NodeId(node)));
+        trial.run_trial().assert_cost(750, 1, 4, &format!("exit of node {node}"));
+    }
+}
+
+#[test]
 fn last_write_that_reached_one_member_costs_no_fetch() {
     // Node 10 is the only one to get the write, and neither the sealer nor near it.
     let mut trial = Trial::new(&[7], 2_000);

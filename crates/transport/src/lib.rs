@@ -203,6 +203,11 @@ impl Transport {
         self.incoming.get_senders_mut().take_changed_duplicates()
     }
 
+    /// Returns the nodes whose processes have exited since the last call, as far as their connections show.
+    pub fn take_exited_nodes(&mut self) -> Vec<NodeId> {
+        self.outgoing.take_exited_nodes()
+    }
+
     /// Sends `frames`, or buffers them, or drops them.
     pub fn send_frames(&mut self, frames: &[OutgoingFrame], now_us: u64) {
         self.outgoing.send_frames(frames, self.socket.as_ref(), now_us);
@@ -344,9 +349,9 @@ impl Transport {
             .min(self.next_expiry_us + EXPIRY_INTERVAL_US)
     }
 
-    /// Returns the time from which [`Self::take_frame`] gives a frame, or `u64::MAX`.
+    /// Returns the time from which [`Self::take_frame`] gives a frame or [`Self::take_exited_nodes`] a node, or `u64::MAX`.
     pub fn get_next_delivery_us(&self) -> u64 {
-        if self.payloads.is_empty() { u64::MAX } else { 0 }
+        if self.payloads.is_empty() && !self.outgoing.has_exited_nodes() { u64::MAX } else { 0 }
     }
 
     /// Removes the next received frame that is due. `None` ends the frames of the node's cycle.

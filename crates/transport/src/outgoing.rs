@@ -17,6 +17,10 @@ use super::outgoing_connection::{OutgoingConnection, State};
 use super::resolver::Resolver;
 use super::{ConnectionError, Endpoint, FIRST_OUTGOING_TOKEN, sockets};
 
+/// How often a connection that the peer has closed is opened again at once. The listener of an exiting process can outlast
+/// its connections, and accept the first attempt.
+const MAX_EXIT_CHECK_COUNT: u32 = 2;
+
 /// Every connection of this node.
 pub struct OutgoingConnections {
     endpoint: Arc<Endpoint>,
@@ -33,6 +37,7 @@ pub struct OutgoingConnections {
     outbox: Outbox,
     has_logged_conflict: bool,
     is_probe_rejected: bool,
+    exited_nodes: Vec<NodeId>,
 }
 
 impl OutgoingConnections {
@@ -50,6 +55,7 @@ impl OutgoingConnections {
             outbox,
             has_logged_conflict: false,
             is_probe_rejected: false,
+            exited_nodes: Vec::new(),
         }
     }
 
@@ -109,7 +115,7 @@ impl OutgoingConnections {
             }
         }
         if let Err(error) = connection.write_output() {
-            connection.handle_failure(&error, now_us);
+            self.handle_failure(index, &error, now_us);
         }
     }
 
@@ -261,7 +267,29 @@ impl OutgoingConnections {
         }
         self.is_probe_rejected |= matches!(error, ConnectionError::Conflict(_))
             && connection.node == self.endpoint.info.id;
+        if connection.is_exit_confirmed(error) {
+            self.exited_nodes.push(connection.node);
+        }
+        let lost_address = connection.find_lost_address(error);
         connection.handle_failure(error, now_us);
+        if let Some(address) = lost_address
+            && connection.redial.get_failure_count() <= MAX_EXIT_CHECK_COUNT
+        {
+            connection.buffer_hello(&self.endpoint, now_us);
+            connection.is_exit_check = true;
+            if let Err(error) = self.connect_connection(index, &[address]) {
+                self.handle_failure(index, &error, now_us);
+            }
+        }
+    }
+
+    pub fn has_exited_nodes(&self) -> bool {
+        !self.exited_nodes.is_empty()
+    }
+
+    /// Returns the nodes that have closed their connection and then refused a new one at the same address.
+    pub fn take_exited_nodes(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.exited_nodes)
     }
 
     /// Returns whether a process with this node's ID has rejected a connection to that ID since the last call.

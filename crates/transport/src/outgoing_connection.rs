@@ -55,6 +55,8 @@ pub struct OutgoingConnection {
     early_frame_sizes: Vec<usize>,
     /// Whether the session had given up datagrams at the last expiry check.
     pub has_fallen_back: bool,
+    /// Whether the connection was opened to the address of one that the peer had just closed.
+    pub is_exit_check: bool,
     /// It outlasts a connection, since heavy loss also ends those.
     stream_loss: StreamLoss,
     is_range_peer: bool,
@@ -74,6 +76,7 @@ impl OutgoingConnection {
             datagram_sender: None,
             early_frame_sizes: Vec::new(),
             has_fallen_back: false,
+            is_exit_check: false,
             stream_loss: StreamLoss::default(),
             is_range_peer: false,
             opened_at_us: 0,
@@ -285,6 +288,19 @@ impl OutgoingConnection {
     pub fn close_connection(&mut self) {
         (self.state, self.output, self.session, self.datagram_sender) = Default::default();
         self.early_frame_sizes.clear();
+        self.is_exit_check = false;
+    }
+
+    /// Returns the address of an open control connection, if `error` shows that the peer has closed it.
+    pub fn find_lost_address(&self, error: &ConnectionError) -> Option<SocketAddr> {
+        let State::Open { address, .. } = self.state else { return None };
+        (self.channel == Channel::Control && error.is_disconnection()).then_some(address)
+    }
+
+    /// Returns whether `error` shows that the peer's process no longer listens. Neither a pause nor a lost packet causes it.
+    pub fn is_exit_confirmed(&self, error: &ConnectionError) -> bool {
+        self.is_exit_check
+            && matches!(error, ConnectionError::Io(error) if error.kind() == ErrorKind::ConnectionRefused)
     }
 
     /// Closes the connection and schedules the next one. Logs only the first of consecutive failures.

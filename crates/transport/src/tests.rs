@@ -112,6 +112,22 @@ fn check_exchange(mut nodes: [TestNode; 2]) {
     poll_until(&mut nodes, |nodes| !nodes[0].payloads.is_empty());
 }
 
+#[test]
+fn peer_has_exited_only_if_it_also_refuses_a_new_connection() {
+    let mut nodes = start_pair(None);
+    nodes[0].send_payload(2, Channel::Control, b"frame");
+    poll_until(&mut nodes, |nodes| !nodes[1].payloads.is_empty());
+    nodes[1].transport.close_source((NodeId(1), Channel::Control));
+    poll_until(&mut nodes, |nodes| nodes[0].transport.outgoing.has_failed_connection());
+    nodes[0].send_payload(2, Channel::Control, b"frame");
+    poll_until(&mut nodes, |nodes| nodes[1].payloads.len() == 2);
+    assert_eq!(nodes[0].transport.take_exited_nodes(), []);
+
+    let [survivor, peer] = nodes;
+    drop(peer);
+    poll_until(&mut [survivor], |nodes| nodes[0].transport.take_exited_nodes() == [NodeId(2)]);
+}
+
 /// Checks that the receiver closes the sender's connection, and delivers none of its frames.
 fn check_rejection(mut sender: TestNode, receiver_id: u32, receiver: TestNode) {
     sender.transport.set_address(NodeId(receiver_id), receiver.address.to_string());

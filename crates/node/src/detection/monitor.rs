@@ -18,7 +18,8 @@ struct MonitoredNode {
     peers: Vec<NodeId>,
     /// `None` while no heartbeat is expected.
     min_timeout_us: Option<u64>,
-
+    /// Whether the node has refused a connection since its latest heartbeat. That needs no timeout, however slow the cluster.
+    has_exited: bool,
     next_keepalive_us: u64,
 }
 
@@ -38,6 +39,13 @@ impl super::FailureDetector {
     /// Returns whether `node` is a peer of a node that this one monitors.
     pub fn reports_to(&self, node: NodeId) -> bool {
         self.monitor.nodes.values().any(|monitored| monitored.peers.contains(&node))
+    }
+
+    /// Makes the next flush report `node`, if this node monitors it.
+    pub fn record_exit(&mut self, node: NodeId) {
+        if let Some(monitored) = self.monitor.nodes.get_mut(&node) {
+            monitored.has_exited = true;
+        }
     }
 }
 
@@ -67,7 +75,7 @@ impl Monitor {
             arrivals: create_arrivals(),
             peers: Vec::new(),
             min_timeout_us: None,
-
+            has_exited: false,
             next_keepalive_us: 0,
         });
         if monitored.arrivals.get_boot() != boot {
@@ -83,7 +91,7 @@ impl Monitor {
             monitored.next_keepalive_us = now_us + KEEPALIVE_INTERVAL_US;
             outbox.extend(peers.iter().map(|&peer| (peer, DetectionMessage::Keepalive)));
         }
-        monitored.peers = peers;
+        (monitored.peers, monitored.has_exited) = (peers, false);
         outbox.extend(needs_confirmation.then_some((sender, DetectionMessage::Monitoring)));
     }
 
@@ -99,7 +107,7 @@ impl Monitor {
         }
     }
 
-    /// Reports, once, each node whose timeout had ended at `read_at_us`. Returns their count.
+    /// Reports, once, each node that has exited or whose timeout had ended at `read_at_us`. Returns their count.
     pub fn report_silent_nodes(&mut self, read_at_us: u64, outbox: &mut Outbox) -> usize {
         let mut report_count = 0;
         for (&node, monitored) in &mut self.nodes {
@@ -107,7 +115,7 @@ impl Monitor {
             else {
                 continue;
             };
-            if read_at_us < arrivals.get_silent_since_us() + timeout_us {
+            if !monitored.has_exited && read_at_us < arrivals.get_silent_since_us() + timeout_us {
                 continue;
             }
             let stopped_by_us = arrivals.get_sent_at_us().saturating_add(timeout_us / 2);
@@ -118,6 +126,7 @@ impl Monitor {
             tracing::info!(
                 peer = node.0,
                 timeout_ms = timeout_us / 1000,
+                has_exited = monitored.has_exited,
                 "reporting a silent node of this region"
             );
             report_count += 1;

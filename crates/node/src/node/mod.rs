@@ -223,6 +223,11 @@ impl Node {
         self.failure_detector.add_processor_time(duration_us);
     }
 
+    /// Notes that `node` has closed its connection and refused a new one. Call it after the frames that preceded that.
+    pub fn handle_peer_exit(&mut self, node: NodeId) {
+        self.failure_detector.record_exit(node);
+    }
+
     /// Returns whether most peers have fallen silent, so that clients should also send their requests elsewhere.
     pub fn is_isolated(&self) -> bool {
         self.failure_detector.is_isolated()
