@@ -73,6 +73,11 @@ impl Backoff {
         scale_by_excess(timeout_us, self.max_delay_us)
     }
 
+    /// Returns whether [`Self::scale_failure_timeout`] lengthens the timeouts.
+    pub fn is_any_node_overloaded(&self) -> bool {
+        self.max_delay_us > NORMAL_DELAY_US
+    }
+
     /// Returns `count`, divided twice by the factor of [`Self::scale_duration`], so that the work in flight shrinks
     /// faster than its timeouts grow.
     pub fn scale_limit(&self, count: usize) -> usize {

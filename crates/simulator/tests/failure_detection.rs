@@ -147,6 +147,19 @@ fn refused_connection_starts_the_recovery_without_any_timeout() {
 }
 
 #[test]
+fn recovery_names_no_member_that_has_fallen_silent_meanwhile() {
+    let mut trial = Trial::new(&[7, 9], 4_000);
+    // One long gap raises the timeouts for node 9, so that it is not yet suspected at the closing.
+    trial.delay_links(0, 9, &MEMBERS, 380);
+    trial.delay_links(30, 9, &MEMBERS, 0);
+    for member in MEMBERS.into_iter().filter(|&member| member != 9) {
+        trial.add_action(1_000, Action::CutLink(NodeId(9), NodeId(member), 3_100_000));
+    }
+    trial.add_action(1_250, Action::Stop(NodeId(7), 3_000_000));
+    trial.run_trial().assert_cost(1_000, 1, 3, "two failures");
+}
+
+#[test]
 fn last_write_that_reached_one_member_costs_no_fetch() {
     // Node 10 is the only one to get the write, and neither the sealer nor near it.
     let mut trial = Trial::new(&[7], 2_000);

@@ -349,6 +349,21 @@ impl RangeData {
             .unwrap_or_else(|| select_without((none, none)))
     }
 
+    /// Returns the members that a successor names. While the others are a majority, it omits the named members that are
+    /// silent and no `reporters`: one that has failed during the switch would stall the successor until a second recovery.
+    pub(super) fn select_successor_members(
+        &self,
+        epoch: &Epoch,
+        reporters: MemberSet,
+        context: &NodeContext,
+    ) -> MemberSet {
+        let Selection { members, silent, .. } = self.select_members(epoch, reporters, context);
+        // Overload silences members too, and the catch-up of an omitted one would add to it.
+        let is_overloaded = context.backoff.is_any_node_overloaded();
+        let answering = members.subtract(silent.intersect(self.named_members).subtract(reporters));
+        if is_overloaded || answering.len() < epoch.get_quorum_size() { members } else { answering }
+    }
+
     /// Returns the round trips between the members, and whether all those between `members` were measured.
     pub(super) fn get_round_trips(
         &self,

@@ -150,7 +150,7 @@ impl RangeData {
         reporters: MemberSet,
         context: &NodeContext,
     ) -> Vec<Member> {
-        let mut named = self.select_members(epoch, reporters, context).members;
+        let mut named = self.select_successor_members(epoch, reporters, context);
         if named.is_empty() {
             named = reporters;
         }
