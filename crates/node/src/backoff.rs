@@ -15,8 +15,10 @@ const POLICY_INTERVAL_US: u64 = 2_000;
 /// The time for which unused intervals accumulate.
 const POLICY_BURST_US: u64 = 500_000;
 
-fn scale_by_excess(duration_us: u64, delay_us: u64) -> u64 {
-    duration_us.saturating_mul(delay_us.max(NORMAL_DELAY_US)) / NORMAL_DELAY_US
+/// Returns `duration_us`, times the factor by which `delay_us` exceeds [`NORMAL_DELAY_US`], up to [`MAX_FACTOR`].
+pub(crate) fn scale_by_excess(duration_us: u64, delay_us: u64) -> u64 {
+    let delay_us = delay_us.clamp(NORMAL_DELAY_US, MAX_FACTOR * NORMAL_DELAY_US);
+    duration_us.saturating_mul(delay_us) / NORMAL_DELAY_US
 }
 
 #[derive(Debug, Default)]

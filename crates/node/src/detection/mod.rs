@@ -19,7 +19,7 @@ use self::monitor_client::MonitorClient;
 use self::peer_silence::PeerSilence;
 use self::stalls::{SlowBatches, StallMeter};
 use crate::Settings;
-use crate::backoff::Backoff;
+use crate::backoff::{Backoff, scale_by_excess};
 use crate::context::NodeContext;
 use crate::format::{DetectionMessage, MonitorHeartbeat, SilenceReport};
 
@@ -85,10 +85,11 @@ impl Timeouts {
         common_gap_us: u64,
     ) -> Self {
         let failure_timeout_us = backoff.scale_failure_timeout(settings.failure_timeout_ms * 1000);
-        // From a factor of 2 on, reports from other regions no longer shorten the link's timeout.
-        let early_base_us = backoff.scale_failure_timeout(failure_timeout_us);
-        let extra_us =
-            DELAY_FACTOR * (1000 * u64::from(processing_delay_ms)).saturating_sub(NORMAL_DELAY_US);
+        // While the cycles are long, the next one may be far longer. From a factor of 2 on, reports from other regions then
+        // no longer shorten the link's timeout. The backoff also remembers past pauses, which [`GAP_FACTOR`] covers.
+        let delay_us = 1000 * u64::from(processing_delay_ms);
+        let early_base_us = scale_by_excess(failure_timeout_us, delay_us);
+        let extra_us = DELAY_FACTOR * delay_us.saturating_sub(NORMAL_DELAY_US);
         Self {
             monitor_us: (early_base_us * 3 / 16).max(MIN_MONITOR_TIMEOUT_US) + extra_us,
             shared_us: (early_base_us / 2).max(2 * settings.heartbeat_interval_ms * 1000)
@@ -373,4 +374,20 @@ impl FailureDetector {
 
 fn iter_range_peers(context: &NodeContext) -> impl Iterator<Item = NodeId> {
     context.links.iter_range_peers().map(|(node, _)| node)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn early_timeouts_grow_with_the_square_of_the_delay_only_while_it_lasts() {
+        let mut backoff = Backoff::default();
+        backoff.record_delays(60, Vec::new(), 100_000, 0);
+        let timeouts_ms = [60, 5].map(|delay_ms| {
+            let timeouts = Timeouts::new(&Settings::default(), &backoff, delay_ms, 0);
+            [timeouts.monitor_us, timeouts.shared_us, timeouts.min_link_us].map(|us| us / 1000)
+        });
+        assert_eq!(timeouts_ms, [[1_000, 2_000, 1_600], [300, 800, 1_600]]);
+    }
 }
