@@ -41,7 +41,7 @@ a successor that orders commands before its closing is chosen would shorten that
 |---|---|
 | A remote peer asks a node of the region after a gap | It adds a wide-area round trip, up to 338 ms. Not built. |
 | **The busy node sends heartbeats to one watcher, which reports to its peers** | No message while idle. The watcher keeps its connections open, so a report needs no handshake. |
-| A refused or reset connection | It covers only a killed process on a running machine, and gains at most 150 ms that are not on the critical path. Not built. |
+| A refused or reset connection | It covers only a killed process on a running machine, and gains at most 150 ms that are not on the critical path. [Built later](stall-after-a-failure.md), because overload lengthens that time. |
 | **Two other regions confirm a silent link** | It covers regions, and nodes without a neighbour. Only timeouts of a link are gossiped: a stale early suspicion could remove the healthy end. |
 | The watcher, as the second clock, revokes the lease | It would bring a leader's failure near 750 ms, but each grant would have to name its second clock. Not built. |
 | An earlier hedge in the client | After a remote failure, a healthy node is silent for 600 ms too. It stays at 1 s, so the paused node's own clients wait 1.4 s, and those of an isolated region 2.3 s. |

@@ -95,6 +95,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A member that returned late needed a copy instead of a closing](consensus/late-member-needs-copy.md) | Partly fixed at 0.3.0 |
 | B | [A named member never got its range while the epochs were short](consensus/named-member-between-short-epochs.md) | Fixed |
 | B | [A node that missed a split stored its keys twice](consensus/parent-beside-its-parts.md) | Partly fixed at 0.3.0 |
+| B | [A recovery named a member that had failed during it](consensus/recovery-names-silent-member.md) | Partly fixed |
 | B | [A split could not be chosen again after one part had a later route](consensus/split-closing-refused.md) | Fixed |
 | B | [A switch was taken over while it waited for a slow member of a bare majority](consensus/takeover-with-dead-minority.md) | Fixed |
 | B | [With many ranges, a request waited for sealers that had not visited its range](consensus/request-waits-for-idle-sealers.md) | Fixed |
