@@ -50,7 +50,9 @@ def close_epoch(
         return member != 0, round_trips[MAJORITY - 1]
 
     sealer = min(members, key=get_precedence)
-    arrivals = sorted((sealed_at[each] + delays[each][sealer], each) for each in members)
+    arrivals = sorted(
+        (sealed_at[each] + delays[each][sealer], each) for each in members
+    )
     closed_at = arrivals[MAJORITY - 1][0]
     reports = [(sealed_at[member], member) for _, member in arrivals[:MAJORITY]]
     if design == "two phases, with the sealer's log":
@@ -83,12 +85,16 @@ def compute_latencies(
         if time <= last_writes[region]:
             return opened_at[region]
         time = max(time, opened_at[region])
-        voted_at = [max(time + delay, at) for delay, at in zip(row, opened_at, strict=True)]
+        voted_at = [
+            max(time + delay, at) for delay, at in zip(row, opened_at, strict=True)
+        ]
         promises = [max(time, opened_at[member]) + row[member] for member in members]
         return max(broadcast_messages(delays, voted_at, MAJORITY)[region], *promises)
 
     latencies = [
-        get_answer_time(region, time) - time for region in members for time in WRITE_TIMES
+        get_answer_time(region, time) - time
+        for region in members
+        for time in WRITE_TIMES
     ]
     nearest = min(members, key=lambda member: delays[failed][member])
     delay = delays[failed][nearest]
