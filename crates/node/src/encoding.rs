@@ -39,7 +39,7 @@ pub(crate) fn encode_into(value: &impl Serialize, output: &mut Vec<u8>) {
 
 /// Returns the encoding of `value`.
 pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    let mut output = Vec::with_capacity(128 * crate::get_tuning(10) as usize);
+    let mut output = Vec::new();
     encode_into(value, &mut output);
     output
 }

@@ -95,10 +95,3 @@ pub use range_copy::{CopyRequest, RangeCopy};
 pub use watches::{
     WATCH_HEARTBEAT_INTERVAL, WatchCommand, WatchError, WatchRequest, WatchResult, WatchUpdate,
 };
-
-/// Temporary switches.
-pub static TUNING: [std::sync::atomic::AtomicU64; 16] = [const { std::sync::atomic::AtomicU64::new(0) }; 16];
-/// Returns a temporary switch.
-pub fn get_tuning(index: usize) -> u64 {
-    TUNING[index].load(std::sync::atomic::Ordering::Relaxed)
-}

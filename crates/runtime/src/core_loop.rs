@@ -132,13 +132,6 @@ impl CoreLoop {
             let timeout = compute_timeout(due_at_us.min(end_us));
             if let Some(batch) = self.log_writer.wait_for_sync(timeout) {
                 self.finish_sync(batch);
-                if matches!(epochkv_node::get_tuning(3), 1 | 2) {
-                    self.read_clocks();
-                    self.send_held_frames();
-                    if epochkv_node::get_tuning(3) == 1 {
-                        std::thread::sleep(compute_timeout(end_us));
-                    }
-                }
             }
         } else if !self.schedule.is_cycle_due(get_monotonic_us()) {
             self.finish_executions();
@@ -177,9 +170,6 @@ impl CoreLoop {
             return self.run_cycle(start_us);
         }
         let has_backlog = self.handle_inputs()?;
-        if epochkv_node::get_tuning(3) == 3 && self.find_frame_deadline_us().is_some_and(|deadline_us| deadline_us <= start_us) {
-            self.send_held_frames();
-        }
         let outputs = self.node.flush_early();
         self.release_outputs(outputs);
         if self.find_frame_deadline_us().is_some_and(|deadline_us| deadline_us <= start_us) {
@@ -192,15 +182,6 @@ impl CoreLoop {
     }
 
     fn run_cycle(&mut self, start_us: u64) -> Result<(), ServerError> {
-        if start_us >= epochkv_node::get_tuning(15) {
-            use std::sync::atomic::Ordering::Relaxed;
-            epochkv_node::TUNING[15].store(start_us + 100_000, Relaxed);
-            if let Ok(text) = std::fs::read_to_string(std::env::var("TUNING_FILE").unwrap_or_default()) {
-                for (index, word) in text.lines().cycle().nth(std::process::id() as usize % 2).unwrap_or("").split_whitespace().enumerate() {
-                    epochkv_node::TUNING[index].store(word.parse().unwrap_or(0), Relaxed);
-                }
-            }
-        }
         let plan = self.thread_policy.plan_cycle(start_us, machine::get_cpu_time_us);
         self.apply_thread_plan(plan, start_us)?;
         self.schedule.set_round_trip(self.node.find_max_round_trip_us());
@@ -234,7 +215,6 @@ impl CoreLoop {
         let mut measurements = std::mem::take(&mut self.cycle.measurements);
         measurements.ended_at_us = end_us;
         measurements.processing_us += end_us - start_us;
-        self.schedule.mean_work_us = (15 * self.schedule.mean_work_us + measurements.processing_us.min(12_000)) / 16;
         self.node.record_cycle(measurements);
         let min_interval_us = self.node.get_intake().min_cycle_interval_us;
         if !self.log_writer.is_syncing() && self.cycle.pending.get_count() <= 1 {
@@ -287,9 +267,6 @@ impl CoreLoop {
         while let Some((request, caller)) = requests.next() {
             if let Some((later_request, _)) = requests.as_slice().get(PREFETCH_DISTANCE) {
                 prefetch_request(later_request);
-            }
-            if epochkv_node::get_tuning(7) > 0 && let Some((later_request, _)) = requests.as_slice().get(1) {
-                self.node.prefetch_route(later_request);
             }
             self.node.handle_client_request(
                 caller.sink.get_client_id(),

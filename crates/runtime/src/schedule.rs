@@ -54,7 +54,6 @@ pub struct Schedule {
     is_cycle_free: bool,
     /// The start of the last cycle that has started a sync.
     last_sync_us: u64,
-    pub mean_work_us: u64,
     frame_deadline_us: Option<u64>,
 }
 
@@ -70,7 +69,6 @@ impl Schedule {
             has_pass: false,
             is_cycle_free: false,
             last_sync_us: 0,
-            mean_work_us: 0,
             frame_deadline_us: None,
         }
     }
@@ -81,16 +79,6 @@ impl Schedule {
         let interval_us = (round_trip_us / INTERVALS_PER_ROUND_TRIP).max(MIN_INTERVAL_US);
         self.cycles.interval_us = interval_us.min(self.flush_interval_us);
         self.passes.interval_us = self.cycles.interval_us / PASSES_PER_INTERVAL;
-        if epochkv_node::get_tuning(0) > 0 {
-            let divisor = epochkv_node::get_tuning(1).max(16);
-            self.cycles.interval_us = (round_trip_us / divisor).max(MIN_INTERVAL_US).min(epochkv_node::get_tuning(0));
-        }
-        if epochkv_node::get_tuning(11) > 0 {
-            self.cycles.interval_us = self.cycles.interval_us.min((self.mean_work_us * 100 / epochkv_node::get_tuning(11)).max(6_000));
-        }
-        if epochkv_node::get_tuning(5) > 0 {
-            self.passes.interval_us = epochkv_node::get_tuning(5);
-        }
     }
 
     pub fn is_cycle_due(&self, now_us: u64) -> bool {
@@ -104,7 +92,7 @@ impl Schedule {
 
     /// Returns the end of the pause.
     pub fn get_next_step_us(&self, serves_lease_reads: bool) -> u64 {
-        match serves_lease_reads || epochkv_node::get_tuning(5) > 0 {
+        match serves_lease_reads {
             true => self.next_cycle_us.min(self.passes.next_step_us),
             false => self.next_cycle_us,
         }
@@ -165,8 +153,8 @@ impl Schedule {
     /// Decides whether the frames of the cycle from `start_us` wait for its sync, which starts at `now_us`. They do on a
     /// busy node, unless `mean_sync_us` shows that the sync would be late.
     pub fn hold_frames(&mut self, start_us: u64, now_us: u64, mean_sync_us: u64) -> bool {
-        let max_hold_us = self.cycles.interval_us * MAX_HOLD_PERCENT.max(epochkv_node::get_tuning(6)) / 100;
-        let holds_frames = self.is_busy(start_us) && mean_sync_us < max_hold_us && epochkv_node::get_tuning(2) == 0;
+        let max_hold_us = self.cycles.interval_us * MAX_HOLD_PERCENT / 100;
+        let holds_frames = self.is_busy(start_us) && mean_sync_us < max_hold_us;
         self.frame_deadline_us = holds_frames.then_some(now_us + max_hold_us);
         holds_frames
     }

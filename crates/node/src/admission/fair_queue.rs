@@ -13,12 +13,11 @@ pub struct FairQueue<C, T> {
     /// The keys of `queues`, in the order of their turns.
     turns: VecDeque<C>,
     length: usize,
-    spare_queue: VecDeque<T>,
 }
 
 impl<C, T> Default for FairQueue<C, T> {
     fn default() -> Self {
-        Self { queues: FxHashMap::default(), turns: VecDeque::new(), length: 0, spare_queue: VecDeque::new() }
+        Self { queues: FxHashMap::default(), turns: VecDeque::new(), length: 0 }
     }
 }
 
@@ -62,7 +61,7 @@ impl<C: Copy + Eq + Hash, T> FairQueue<C, T> {
         self.length += 1;
         self.queues.entry(client).or_insert_with(|| {
             self.turns.push_back(client);
-            std::mem::take(&mut self.spare_queue)
+            VecDeque::new()
         })
     }
 
@@ -84,12 +83,7 @@ impl<C: Copy + Eq + Hash, T> FairQueue<C, T> {
                 queue.drain(..count).for_each(&mut take);
                 (self.length, max_count) = (self.length - count, max_count - count);
                 match queue.is_empty() {
-                    true => {
-                        let queue = self.queues.remove(&client).unwrap_or_default();
-                        if crate::get_tuning(10) > 0 && queue.capacity() <= 256 {
-                            self.spare_queue = queue;
-                        }
-                    }
+                    true => _ = self.queues.remove(&client),
                     false => self.turns.push_back(client),
                 }
             }

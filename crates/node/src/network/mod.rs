@@ -598,11 +598,6 @@ impl Links {
             let control = &mut peer.channels[Channel::Control as usize];
             control.must_send |= peer.needs_echo
                 || (is_promising && now_us >= control.last_sent_us + PROMISE_INTERVAL_US);
-            let earliest_us = control.last_sent_us + crate::get_tuning(4);
-            if !peer.shares_range && !control.must_send && control.has_sendable_body() && now_us < earliest_us {
-                self.next_frame_us = self.next_frame_us.min(earliest_us);
-                continue;
-            }
             for channel in [Channel::Control, Channel::Bulk] {
                 while let Some((header, body)) = peer.take_frame(
                     channel,

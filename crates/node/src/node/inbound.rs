@@ -45,18 +45,6 @@ impl Node {
         }
     }
 
-    /// Starts to load the local replica of `request` into the cache.
-    pub fn prefetch_route(&mut self, request: &Request) {
-        let key = match request {
-            Request::Get(key) | Request::QuorumGet(key) => key,
-            Request::Write(command) => &command.key,
-            _ => return,
-        };
-        if let Some(id) = self.ranges.find_id_by_key(key) {
-            self.ranges.prefetch_range(id);
-        }
-    }
-
     pub(super) fn start_client_request(&mut self, call: ClientRequest) {
         let ClientRequest { client, is_ordered, call_id, mut request } = call;
         let caller = Caller::Client { client, call_id, is_ordered };

@@ -499,9 +499,6 @@ impl Node {
         self.ranges
             .visit_scheduled(|range| range.run(context, |replica, host| replica.poll_early(host)));
         self.executor.start_executions(&mut self.ranges, &mut self.requests, context);
-        if crate::get_tuning(8) > 0 {
-            self.ranges.reset_prefetches();
-        }
         let outputs = context.outbox.take_outputs();
         self.finish_outputs(outputs)
     }

@@ -181,9 +181,6 @@ impl Node {
     }
 
     fn visit_range(&mut self, id: RangeId, is_urgent: bool) {
-        if crate::get_tuning(12) > 0 {
-            self.ranges.prefetch_range(id);
-        }
         let (now_us, context) = (self.context.get_time_us(), &mut self.context);
         let Some(Visit { range, due_at_us, is_ahead_of_round, mut returned_nodes }) =
             self.ranges.begin_visit(id, is_urgent, now_us)

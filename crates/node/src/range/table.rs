@@ -153,11 +153,6 @@ impl RangeTable {
         }
     }
 
-    /// Lets [`Self::prefetch_range`] load each range again. The ranges leave the cache during the node's pause.
-    pub fn reset_prefetches(&mut self) {
-        self.prefetched.fill(0);
-    }
-
     pub fn find_mut(&mut self, id: RangeId) -> Option<&mut Range> {
         let range = self.ranges.get_mut(&id)?;
         range.prepare_mutation(&self.link_resets, &mut self.changed);

@@ -290,7 +290,7 @@ impl DatagramSender {
 
     fn get_tail_deadline_us(&self) -> u64 {
         match self.find_repair_start_us() {
-            Some(since_us) => since_us + TAIL_REPAIR_DELAY_US + 8_000 * epochkv_node::get_tuning(9),
+            Some(since_us) => since_us + TAIL_REPAIR_DELAY_US,
             None if self.retained.get_size() == 0 => u64::MAX,
             None => self.last_send_us + TAIL_PROBE_DELAY_US,
         }
