@@ -22,8 +22,9 @@ use crate::framing::{FrameKind, encode_frame};
 
 /// The age of the oldest unprotected datagram from which a repair datagram precedes the next one.
 const REPAIR_INTERVAL_US: u64 = 10_000;
-/// The age from which a repair datagram is sent alone, which protects the tail of a burst.
-const TAIL_REPAIR_DELAY_US: u64 = 16_000;
+/// The age from which a repair datagram is sent alone, which protects the tail of a burst. A steady series of frames has one
+/// between the two ages, whose system call takes the repair datagram too.
+const TAIL_REPAIR_DELAY_US: u64 = 2 * REPAIR_INTERVAL_US;
 /// What `sparse_repair` adds to both ages on a clean path.
 const SPARSE_REPAIR_DELAY_US: u64 = 30_000;
 /// The full datagrams per repair interval, on a path whose MTU allows that few.

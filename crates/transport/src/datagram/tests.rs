@@ -307,6 +307,20 @@ fn loss_of_the_last_datagram_of_a_burst_is_repaired_without_a_round_trip() {
 }
 
 #[test]
+fn steady_frames_need_no_send_of_a_repair_datagram_alone() {
+    for interval_us in (1..=15).map(|count| count * STEP_US) {
+        let mut simulation = Simulation::start_busy(2);
+        for _ in 0..20 {
+            simulation.send_frame(1_000);
+            let next_frame_us = simulation.now_us + interval_us;
+            let deadline_us = simulation.sender.get_next_deadline_us();
+            assert!(deadline_us > next_frame_us, "interval_us {interval_us}");
+            simulation.advance_time(interval_us);
+        }
+    }
+}
+
+#[test]
 fn outage_beyond_the_repair_window_is_retransmitted_as_datagrams() {
     for following_us in [0, SECOND_US] {
         let mut simulation = Simulation::start_busy(3);
