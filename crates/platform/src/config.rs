@@ -240,8 +240,9 @@ pub enum LogFormat {
 #[serde(default, deny_unknown_fields)]
 pub struct RuntimeSettings {
     /// The longest time between a busy node's cycles, each of which syncs its log and sends one frame per peer. A write
-    /// waits about 1.5 intervals in all, and a lower value costs CPU time. A lightly loaded node does not wait. A node
-    /// uses at most a sixteenth of the round trip to its farthest replica, down to 1,000.
+    /// waits about 1.5 intervals in all, and a lower value costs CPU time. An almost idle node does not wait. Above 6,000
+    /// and above half of this value, the interval grows only while the cycles take over a fifth of the time, and only with
+    /// quorum reads. It is at most a sixteenth of the round trip to the node's farthest replica, down to 1,000.
     pub flush_interval_us: u64,
     /// The kernel buffer of each peer socket: at least the bandwidth times the round-trip time. 0 leaves it to the
     /// kernel's autotuning.
@@ -274,7 +275,7 @@ pub struct RuntimeSettings {
 impl Default for RuntimeSettings {
     fn default() -> Self {
         Self {
-            flush_interval_us: 6_000,
+            flush_interval_us: 12_000,
             socket_buffer_bytes: 8 << 20,
             congestion_control: "cubic".to_owned(),
             use_datagrams: true,

@@ -215,6 +215,10 @@ impl CoreLoop {
         let mut measurements = std::mem::take(&mut self.cycle.measurements);
         measurements.ended_at_us = end_us;
         measurements.processing_us += end_us - start_us;
+        // Lease reads and local reads wait for the passes and the frames, and the grants have a margin for the base interval.
+        let processing_us =
+            if self.node.has_clock_reads() { 0 } else { measurements.processing_us };
+        self.schedule.record_processing_time(processing_us);
         self.node.record_cycle(measurements);
         let min_interval_us = self.node.get_intake().min_cycle_interval_us;
         if !self.log_writer.is_syncing() && self.cycle.pending.get_count() <= 1 {

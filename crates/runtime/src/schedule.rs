@@ -1,7 +1,8 @@
 //! Spaces the steps of the core loop, so that their fixed costs are shared by many requests.
 //!
 //! A cycle costs a wake-up, a sync and a frame per peer. An idle node starts one for each input, and a busy one runs them
-//! on a fixed grid. The options and the measurements are in `journal/cycle-pacing.md` and `journal/one-wake-up.md`.
+//! on a grid, whose interval grows with the load. The options and the measurements are in `journal/cycle-pacing.md`,
+//! `journal/one-wake-up.md` and `journal/interval-by-load.md`.
 
 use std::ops::Range;
 
@@ -21,8 +22,16 @@ const INTERVALS_PER_ROUND_TRIP: u64 = 16;
 const MIN_INTERVAL_US: u64 = 1_000;
 /// The longest round trip to a near peer. A measured one includes the pauses of both nodes.
 const MAX_NEAR_ROUND_TRIP_US: u64 = 4 * MIN_INTERVAL_US;
+/// The interval of a lightly loaded node whose peers are far, unless half of the flush interval is longer. A longer one
+/// would delay its writes, and save CPU time of which it has enough.
+const BASE_INTERVAL_US: u64 = 6_000;
+/// The interval grows until it is this multiple of the mean processing time of a cycle.
+const INTERVAL_PER_PROCESSING_TIME: u64 = 5;
+/// The count of cycles over which the processing time is averaged.
+const MEAN_CYCLE_COUNT: u64 = 16;
 
 /// A token bucket of time.
+#[derive(Default)]
 struct Pacer {
     interval_us: u64,
     next_step_us: u64,
@@ -45,6 +54,8 @@ pub struct Schedule {
     flush_interval_us: u64,
     /// The round trip to the farthest peer.
     round_trip_us: u64,
+    /// The moving average of the duration of a cycle and its passes.
+    mean_processing_us: u64,
     cycles: Pacer,
     passes: Pacer,
     next_cycle_us: u64,
@@ -60,24 +71,45 @@ pub struct Schedule {
 impl Schedule {
     /// Creates the schedule of a node that delays no input by more than `flush_interval_us`.
     pub fn new(flush_interval_us: u64) -> Self {
-        Self {
+        let mut schedule = Self {
             flush_interval_us,
             round_trip_us: u64::MAX,
-            cycles: Pacer { interval_us: flush_interval_us, next_step_us: 0 },
-            passes: Pacer { interval_us: flush_interval_us / PASSES_PER_INTERVAL, next_step_us: 0 },
+            mean_processing_us: 0,
+            cycles: Pacer::default(),
+            passes: Pacer::default(),
             next_cycle_us: 0,
             has_pass: false,
             is_cycle_free: false,
             last_sync_us: 0,
             frame_deadline_us: None,
-        }
+        };
+        schedule.update_intervals();
+        schedule
     }
 
     /// Shortens the interval for a node whose farthest peer has a `round_trip_us` that the pauses would dominate.
     pub fn set_round_trip(&mut self, round_trip_us: u64) {
         self.round_trip_us = round_trip_us;
-        let interval_us = (round_trip_us / INTERVALS_PER_ROUND_TRIP).max(MIN_INTERVAL_US);
-        self.cycles.interval_us = interval_us.min(self.flush_interval_us);
+        self.update_intervals();
+    }
+
+    /// Lengthens the interval of a node whose cycles, with their passes, take a long `processing_us`. That includes the
+    /// waits for a CPU, so a node that is short of CPU time also pays the fixed costs less often.
+    pub fn record_processing_time(&mut self, processing_us: u64) {
+        // One pause of the process must not lengthen the intervals after it for long.
+        let sample_us = processing_us.min(self.flush_interval_us);
+        self.mean_processing_us =
+            (self.mean_processing_us * (MEAN_CYCLE_COUNT - 1) + sample_us) / MEAN_CYCLE_COUNT;
+        self.update_intervals();
+    }
+
+    fn update_intervals(&mut self) {
+        let max_interval_us = (self.round_trip_us / INTERVALS_PER_ROUND_TRIP)
+            .max(MIN_INTERVAL_US)
+            .min(self.flush_interval_us);
+        self.cycles.interval_us = (self.mean_processing_us * INTERVAL_PER_PROCESSING_TIME)
+            .max(BASE_INTERVAL_US.max(self.flush_interval_us / 2))
+            .min(max_interval_us);
         self.passes.interval_us = self.cycles.interval_us / PASSES_PER_INTERVAL;
     }
 
@@ -216,6 +248,36 @@ mod tests {
         let intervals_us = [200, 48_000, 236_000, u64::MAX].map(|us| find_interval_us(6_000, us));
         assert_eq!(intervals_us, [1_000, 3_000, 6_000, 6_000]);
         assert_eq!(find_interval_us(500, 200), 500);
+    }
+
+    /// Returns the interval of `schedule` after cycles with each of `processing_times_us`.
+    fn find_interval_after_us(mut schedule: Schedule, processing_times_us: &[u64]) -> u64 {
+        processing_times_us.iter().for_each(|&time_us| schedule.record_processing_time(time_us));
+        collect_pauses(&mut schedule, 1_000_000, 300, true)[99] + 300
+    }
+
+    #[test]
+    fn interval_follows_the_load_within_its_bounds() {
+        let find_interval_ms = |flush_interval_us, round_trip_us, processing_us| {
+            let mut schedule = Schedule::new(flush_interval_us);
+            schedule.set_round_trip(round_trip_us);
+            find_interval_after_us(schedule, &[processing_us; 200]).div_ceil(1_000)
+        };
+        let intervals_ms = [0, 500, 1_800, 9_000].map(|us| find_interval_ms(12_000, 338_000, us));
+        assert_eq!(intervals_ms, [6, 6, 9, 12]);
+        let intervals_ms = [200, 48_000, 160_000].map(|us| find_interval_ms(12_000, us, 9_000));
+        assert_eq!(intervals_ms, [1, 3, 10]);
+        let intervals_ms = [2_000, 8_000, 20_000].map(|us| find_interval_ms(us, 338_000, 0));
+        assert_eq!(intervals_ms, [2, 6, 10]);
+    }
+
+    #[test]
+    fn interval_returns_to_its_base_after_a_load_or_a_pause() {
+        let after_load = [[9_000; 100], [500; 100]].concat();
+        let after_pause = [&[500; 100][..], &[3_000_000, 500]].concat();
+        for times_us in [after_load, after_pause] {
+            assert_eq!(find_interval_after_us(Schedule::new(12_000), &times_us), BASE_INTERVAL_US);
+        }
     }
 
     #[test]

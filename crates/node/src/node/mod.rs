@@ -485,6 +485,11 @@ impl Node {
         self.context.log.get_synced_position()
     }
 
+    /// Returns whether the node is configured for lease reads or local reads, or grants local reads to its peers.
+    pub fn has_clock_reads(&self) -> bool {
+        self.context.has_lease_reads() || self.context.grants_local_reads()
+    }
+
     /// Returns whether lease reads or local reads depend on this node's response time, so that [`Self::flush_early`] is worth
     /// calling between flushes.
     pub fn serves_lease_reads(&self) -> bool {
