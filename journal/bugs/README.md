@@ -488,7 +488,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Small transactions that read a new large value bypassed every memory limit](transactions/undrained-value-bypasses-memory-limits.md) | Fixed after 0.4.0 |
 | B | [The resolve of a transaction ignored the limit on result values](transactions/resolve-exceeds-result-limit.md) | Fixed after 0.4.0 |
 | B | [The retry of a pipeline with large stored results never executed on a busy key](transactions/pipeline-retry-exceeds-max-reservation.md) | Fixed after 0.4.0 |
-| B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Open |
+| B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
 | C | [Two releases with one request ID collide on a shared counter](transactions/release-id-collides-on-leg.md) | Open |
 

@@ -37,6 +37,13 @@ impl KeyState {
         }
     }
 
+    /// Returns this state with `replacement`, if its value is the allocation `original`. The two must be equal.
+    pub fn replace_allocation(&self, original: &[u8], replacement: &Bytes) -> Option<Self> {
+        let has_original =
+            self.as_record().value.is_some_and(|value| std::ptr::eq(value, original));
+        has_original.then(|| Self { value: StateValue::Shared(replacement.clone()), ..*self })
+    }
+
     #[inline]
     pub fn as_record(&self) -> KeyRecord<'_> {
         let value = match &self.value {

@@ -17,6 +17,8 @@ Open. Part of FB30, from the customer's list of faults.
 A vote without the data would count for a write that only one other node can execute, and would need a new role in all protocols. No bound below the machine's memory holds in the second case without
 one of these losses, so the range's majority has priority. The script shows the first case: its 8 MB exceed `max_data_bytes`, and not the bound.
 
+A second reading of `has_image_memory` and `should_stop_following` confirmed the first two rows, and found no way to keep both the bound and the range's majority. It made no new run.
+
 **Test.** `tests/known_issues/core/returning_node_exceeds_data_limit.py` is the expected failure.
 
 ## Record

@@ -82,9 +82,15 @@ impl PackedMap {
     /// Returns the value at `position` and its page, if the key exists.
     #[inline]
     pub fn get_value(&self, position: Position) -> Option<(&[u8], &Page)> {
+        self.get_entry(position).map(|(entry, page)| (entry.value, page))
+    }
+
+    /// Like [`Self::get_value`], with the key.
+    #[inline]
+    pub fn get_entry(&self, position: Position) -> Option<(Entry<'_>, &Page)> {
         let slot = position.slot.ok()?;
         let page = self.get_page(position.cursor)?;
-        Some((page.get_entry(slot).value, page))
+        Some((page.get_entry(slot), page))
     }
 
     fn get_page(&self, cursor: PageCursor) -> Option<&Page> {

@@ -53,7 +53,7 @@ impl Store {
                 return Some(Bytes::copy_from_slice(&key));
             }
             budget.record_count -= 1;
-            let record @ KeyRecord { stamp_s, version, .. } = KeyRecord::decode_stored(entry.value);
+            let record @ KeyRecord { stamp_s, version, .. } = self.keys.decode_record(entry);
             let value = record.get_visible_value();
             let since_s = match value {
                 Some(_) => Some(selection.values_since_s),

@@ -13,7 +13,7 @@ use crate::packed_map::{Entry, PackedMap, PageCursor};
 
 const FORMAT_VERSION: u8 = 1;
 
-/// A chunk ends with the page that takes it to this size.
+/// A chunk ends with the page or the large value that takes it to this size.
 const TARGET_CHUNK_SIZE: usize = 120 << 10;
 /// A chunk of a sparse delta ends after this many pages were read.
 const MAX_CHUNK_PAGE_COUNT: usize = 512;
@@ -23,6 +23,8 @@ pub struct StoreChunks {
     store: Store,
     /// The entries of each table, with the next page.
     maps: [(PackedMap, PageCursor); TABLE_COUNT],
+    /// The count of entries of the next page that earlier chunks have covered.
+    passed_entry_count: usize,
     since_s: Option<u32>,
     has_started: bool,
 }
@@ -40,6 +42,7 @@ impl Store {
         StoreChunks {
             maps: self.list_tables().map(|table| (table.export_map(), PageCursor::default())),
             store: self,
+            passed_entry_count: 0,
             since_s,
             has_started: false,
         }
@@ -191,16 +194,27 @@ impl Iterator for StoreChunks {
         }
         for _ in 0..MAX_CHUNK_PAGE_COUNT {
             let mut tables = self.store.list_tables().into_iter().zip(&mut self.maps);
-            let next =
-                tables.find_map(|(table, (map, cursor))| Some((table, map.read_page(cursor)?)));
-            let Some((table, page)) = next else { break };
+            let next = tables.find_map(|(table, (map, cursor))| {
+                let mut next_cursor = *cursor;
+                Some((table, map.read_page(&mut next_cursor)?, cursor, next_cursor))
+            });
+            let Some((table, page, cursor, next_cursor)) = next else { break };
             has_progress = true;
-            let is_selected = |&entry: &Entry| {
-                self.since_s.is_none_or(|since_s| table.is_in_delta(entry, since_s))
-            };
-            let mut entries = Vec::with_capacity(page.get_entry_count());
-            entries.extend(page.iter_entries().filter(is_selected));
-            write_entries(table.get_section_tag(), &entries, &mut chunk);
+            let (mut entries, mut detached_bytes) =
+                (Vec::with_capacity(page.get_entry_count()), None);
+            while self.passed_entry_count < page.get_entry_count() && detached_bytes.is_none() {
+                let entry = page.get_entry(self.passed_entry_count);
+                self.passed_entry_count += 1;
+                if self.since_s.is_none_or(|since_s| table.is_in_delta(entry, since_s)) {
+                    detached_bytes = table.find_detached_bytes(entry);
+                    entries.push(entry);
+                }
+            }
+            let tag = table.get_section_tag();
+            write_entries(tag, &entries, detached_bytes.unwrap_or_default(), &mut chunk);
+            if self.passed_entry_count == page.get_entry_count() {
+                (*cursor, self.passed_entry_count) = (next_cursor, 0);
+            }
             if chunk.len() >= TARGET_CHUNK_SIZE {
                 break;
             }
@@ -209,16 +223,20 @@ impl Iterator for StoreChunks {
     }
 }
 
-/// Writes a section of `entries`, which are from one page, unless there are none.
-fn write_entries(tag: u8, entries: &[Entry], chunk: &mut Vec<u8>) {
-    let Some(first) = entries.first() else { return };
+/// Writes a section of `entries`, which are from one page, unless there are none. The last one ends with `detached_bytes`.
+fn write_entries(tag: u8, entries: &[Entry], detached_bytes: &[u8], chunk: &mut Vec<u8>) {
+    let Some((last, earlier)) = entries.split_last() else { return };
     chunk.push(tag);
-    chunk.write_sized(first.prefix);
+    chunk.write_sized(last.prefix);
     chunk.write_varint(entries.len() as u64);
-    for entry in entries {
+    for entry in earlier {
         chunk.write_sized(entry.suffix);
         chunk.write_sized(entry.value);
     }
+    chunk.write_sized(last.suffix);
+    chunk.write_varint((last.value.len() + detached_bytes.len()) as u64);
+    chunk.write_slice(last.value);
+    chunk.write_slice(detached_bytes);
 }
 
 #[inline]

@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::StoreStats;
 use super::deadline_index::DeadlineIndex;
+use super::large_values::{LargeValues, find_large_value};
 use super::table::{StoreTable, hash_entry, section_tags};
+use super::{MAX_COPIED_VALUE_SIZE, StoreStats};
 use crate::codec::{Reader, Scratch};
 use crate::packed_map::{Entry, PackedMap, Page, Position};
 use crate::records::KeyRecord;
@@ -31,7 +32,9 @@ pub(super) struct PurgeState {
 
 #[derive(Clone, Default)]
 pub(super) struct KeyTable {
+    /// A record lacks its value if that is in `large_values`.
     map: PackedMap,
+    large_values: LargeValues,
     deadlines: DeadlineIndex,
     stats: StoreStats,
     /// A lower bound of the tombstones' stamps, which lets most purges skip the scan.
@@ -40,8 +43,29 @@ pub(super) struct KeyTable {
 }
 
 impl KeyTable {
+    /// Returns the entries, which [`Self::decode_record`] turns into whole records.
     pub fn get_map(&self) -> &PackedMap {
         &self.map
+    }
+
+    pub fn get_large_values(&self) -> &PackedMap {
+        self.large_values.get_map()
+    }
+
+    #[inline]
+    pub fn decode_record<'a>(&'a self, entry: Entry<'a>) -> KeyRecord<'a> {
+        self.large_values.decode_record(entry).0
+    }
+
+    /// Returns the record of `entry`, which is in `page`, and the page that has its value.
+    #[inline]
+    pub fn locate_record<'a>(
+        &'a self,
+        entry: Entry<'a>,
+        page: &'a Page,
+    ) -> (KeyRecord<'a>, &'a Page) {
+        let (record, value_page) = self.large_values.decode_record(entry);
+        (record, value_page.unwrap_or(page))
     }
 
     pub fn get_deadlines(&self) -> &DeadlineIndex {
@@ -53,7 +77,7 @@ impl KeyTable {
     }
 
     pub fn get_record(&self, position: Position) -> Option<KeyRecord<'_>> {
-        self.map.get_value(position).map(|(bytes, _)| KeyRecord::decode_stored(bytes))
+        self.map.get_entry(position).map(|(entry, _)| self.decode_record(entry))
     }
 
     /// Returns the record at `position`, or else the equivalent tombstone.
@@ -110,9 +134,11 @@ impl KeyTable {
             record.stamp_s = record.stamp_s.max(self.purge_state.purged_before_s);
         }
         let old = self.get_record(position);
-        let mut bytes = Scratch::new();
-        KeyRecord { timestamp: record.timestamp.or(old.and_then(|old| old.timestamp)), ..record }
-            .write(&mut bytes);
+        let (mut bytes, large_value) = (Scratch::new(), find_large_value(record));
+        let timestamp = record.timestamp.or(old.and_then(|old| old.timestamp));
+        let value = if large_value.is_some() { Some(&[][..]) } else { record.value };
+        KeyRecord { timestamp, value, ..record }.write(&mut bytes);
+        let had_large_value = old.and_then(find_large_value).is_some();
         let old_lifetime = old.map_or(Lifetime::Unlimited, |old| old.lifetime);
         if let Some(old) = old {
             self.stats.subtract(measure_record(key.len(), old));
@@ -122,6 +148,9 @@ impl KeyTable {
         }
         self.count_record(key.len(), record);
         self.map.put(position, key, &bytes);
+        if had_large_value || large_value.is_some() {
+            self.large_values.set_value(key, large_value);
+        }
     }
 
     fn count_record(&mut self, key_size: usize, record: KeyRecord) {
@@ -178,11 +207,16 @@ impl StoreTable for KeyTable {
     }
 
     fn get_size(&self) -> u64 {
-        self.map.get_size() + self.deadlines.get_size()
+        self.map.get_size() + self.get_large_values().get_size() + self.deadlines.get_size()
     }
 
     fn export_map(&self) -> PackedMap {
         self.map.clone()
+    }
+
+    fn find_detached_bytes<'a>(&'a self, entry: Entry<'a>) -> Option<&'a [u8]> {
+        let may_be_large = self.get_large_values().get_size() > 0;
+        may_be_large.then(|| find_large_value(self.decode_record(entry)))?
     }
 
     fn copy_command_key(&self, entry: Entry) -> Bytes {
@@ -206,7 +240,11 @@ impl StoreTable for KeyTable {
                 }
                 self.count_record(entry.get_key_size(), record);
             }
-            return self.map.append_entries(entries);
+            if entries.iter().all(|entry| entry.value.len() <= MAX_COPIED_VALUE_SIZE) {
+                return self.map.append_entries(entries);
+            }
+            let entries = entries.iter().map(|&entry| self.large_values.detach_value(entry));
+            return self.map.append_entries(&Vec::from_iter(entries));
         }
         for entry in entries {
             let key = entry.copy_key();
@@ -216,13 +254,15 @@ impl StoreTable for KeyTable {
 
     fn hash_state(&self, _: u32, hasher: &mut Xxh3Default) {
         hasher.update(&self.purge_state.version_floor.to_le_bytes());
-        self.map.iter_entries().for_each(|entry| hash_entry(entry, hasher));
+        for entry in self.map.iter_entries() {
+            hash_entry(entry, self.find_detached_bytes(entry).unwrap_or_default(), hasher);
+        }
         // No key has this size, so the boundary between the tables is unambiguous.
         hasher.update(&u64::MAX.to_le_bytes());
     }
 
     fn find_backup_record(&self, entry: Entry, page: &Page) -> Option<RestoredRecord> {
-        let KeyRecord { value, version, lifetime, .. } = KeyRecord::decode_stored(entry.value);
+        let (KeyRecord { value, version, lifetime, .. }, page) = self.locate_record(entry, page);
         let value = value.map(|value| page.share_bytes(value));
         Some(RestoredRecord::from_key_state(ReadResult { value, version, lifetime }))
     }
@@ -234,12 +274,19 @@ impl StoreTable for KeyTable {
             while split_keys.get(index).is_some_and(|key| entry.copy_key()[..] >= key[..]) {
                 index += 1;
             }
-            let record = KeyRecord::decode_stored(entry.value);
-            stats[index].add(measure_record(entry.get_key_size(), record));
+            stats[index].add(measure_record(entry.get_key_size(), self.decode_record(entry)));
             Some(index)
         });
         let parts = maps.into_iter().zip(stats).zip(self.deadlines.split_at_keys(split_keys));
-        parts.map(|((map, stats), deadlines)| Self { map, deadlines, stats, ..*self })
+        (parts.zip(self.large_values.split_at_keys(split_keys))).map(
+            |(((map, stats), deadlines), large_values)| Self {
+                map,
+                large_values,
+                deadlines,
+                stats,
+                ..*self
+            },
+        )
     }
 }
 

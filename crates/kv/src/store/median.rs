@@ -20,6 +20,8 @@ impl Store {
                 iter_samples(&map, interval_bytes).map(|entry| table.copy_command_key(entry)),
             );
         }
+        let large_values = iter_samples(self.keys.get_large_values(), interval_bytes);
+        samples.extend(large_values.map(|entry| self.keys.copy_command_key(entry)));
         samples.sort_unstable();
         let median = samples.get(samples.len() / 2)?.clone();
         // If the lowest key holds half of the size, the split gives it a store of its own.

@@ -11,6 +11,7 @@ mod expired_intervals;
 mod fingerprint_table;
 mod id_removal;
 mod key_table;
+mod large_values;
 mod lost_records;
 mod median;
 mod merge;
@@ -147,10 +148,11 @@ impl Store {
     /// Returns the value and version of `key`.
     pub fn get(&self, key: &[u8]) -> ReadResult {
         let map = self.keys.get_map();
-        let Some((bytes, page)) = map.get_value(map.find_position(key)) else {
+        let Some((entry, page)) = map.get_entry(map.find_position(key)) else {
             return ReadResult::new(None, self.get_version_floor());
         };
-        let KeyRecord { value, version, lifetime, .. } = KeyRecord::decode_stored(bytes);
+        let (KeyRecord { value, version, lifetime, .. }, page) =
+            self.keys.locate_record(entry, page);
         ReadResult { value: value.map(|value| page.share_bytes(value)), version, lifetime }
     }
 
@@ -166,7 +168,7 @@ impl Store {
             if scan.end.as_ref().is_some_and(|end| key[..] >= end[..]) {
                 break;
             }
-            let record = KeyRecord::decode_stored(entry.value);
+            let (record, page) = self.keys.locate_record(entry, page);
             let (value, version) = (record.get_visible_value(), record.version);
             let is_full = scan.is_page_full(entries.len(), size);
             if record_count == MAX_SCAN_RECORD_COUNT || (is_full && value.is_some()) {

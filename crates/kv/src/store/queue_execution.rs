@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Store;
 use super::entry_table::StoredOutcome;
 use super::execution::IdCheck;
+use super::{MAX_COPIED_VALUE_SIZE, Store};
 use crate::EncodedKeys;
 use crate::codec::Reader;
 use crate::evaluation::{abort_summary, evaluate_part};
@@ -271,9 +271,13 @@ impl Store {
     ) {
         let mut drain =
             StoreDrain { store: self, key, forgotten, horizon_s, sink, has_changed: false };
-        let drained = queue.drain_into(&mut drain);
+        let mut drained = queue.drain_into(&mut drain);
         let state = Some(&drained.state).filter(|_| drain.has_changed);
         self.store_state(key, state, horizon_s);
+        // The event waits for a sync, and the view then keeps its value.
+        if drained.state.value.as_ref().is_some_and(|value| value.len() > MAX_COPIED_VALUE_SIZE) {
+            drained.state.value = self.get(key).value;
+        }
         if !drained.summaries.is_empty() {
             sink.push_queue_event(key, QueueEvent::Drained(drained));
         }

@@ -311,7 +311,7 @@ impl StoreTable for RequestTable {
     }
 
     fn hash_state(&self, floor_s: u32, hasher: &mut Xxh3Default) {
-        self.iter_unexpired(floor_s).for_each(|entry| hash_entry(entry, hasher));
+        self.iter_unexpired(floor_s).for_each(|entry| hash_entry(entry, &[], hasher));
         hasher.update(&self.retention.encode_changes().unwrap_or_default());
         hasher.update(&self.removal.encode_changes().unwrap_or_default());
     }

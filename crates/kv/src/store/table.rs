@@ -18,6 +18,11 @@ pub(super) trait StoreTable: Sync {
     /// Returns all entries. The result shares its pages with a table that has pages.
     fn export_map(&self) -> PackedMap;
 
+    /// Returns the end of the record of a stored `entry`, if the table keeps that apart.
+    fn find_detached_bytes<'a>(&'a self, _entry: Entry<'a>) -> Option<&'a [u8]> {
+        None
+    }
+
     /// Returns the command key of a stored `entry`.
     fn copy_command_key(&self, entry: Entry) -> Bytes;
 
@@ -34,7 +39,7 @@ pub(super) trait StoreTable: Sync {
 
     /// Hashes what all replicas hold whose request records have expired no further than the horizon `floor_s`.
     fn hash_state(&self, _floor_s: u32, hasher: &mut Xxh3Default) {
-        self.export_map().iter_entries().for_each(|entry| hash_entry(entry, hasher));
+        self.export_map().iter_entries().for_each(|entry| hash_entry(entry, &[], hasher));
     }
 
     /// Returns what a backup keeps of the stored `entry`, which is in `page`.
@@ -54,9 +59,12 @@ pub(super) fn partition_table(table: &impl StoreTable, split_keys: &[Bytes]) -> 
     })
 }
 
-pub(super) fn hash_entry(entry: Entry, hasher: &mut Xxh3Default) {
-    let sizes = (entry.get_key_size() as u64) << 32 | entry.value.len() as u64;
-    for part in [&sizes.to_le_bytes()[..], entry.prefix, entry.suffix, entry.value] {
+/// Hashes `entry` as if its value ended with `detached_bytes`.
+pub(super) fn hash_entry(entry: Entry, detached_bytes: &[u8], hasher: &mut Xxh3Default) {
+    let sizes =
+        (entry.get_key_size() as u64) << 32 | (entry.value.len() + detached_bytes.len()) as u64;
+    for part in [&sizes.to_le_bytes()[..], entry.prefix, entry.suffix, entry.value, detached_bytes]
+    {
         hasher.update(part);
     }
 }

@@ -3,6 +3,7 @@
 mod early_votes;
 mod examples;
 mod joint_queues;
+mod large_values;
 mod lifetimes;
 mod replica;
 mod reservations;

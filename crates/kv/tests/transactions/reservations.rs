@@ -239,15 +239,3 @@ fn queued_batch_reserves_only_the_stored_results_before_its_end() {
     });
     assert_eq!(actual, expected);
 }
-
-/// An expected failure. The view of the queue keeps the value, while the store rewrites the key's record.
-#[test]
-#[should_panic(expected = "unsettled_bytes omit the value")]
-fn part_counts_the_large_value_that_its_queue_keeps() {
-    let (mut store, check) =
-        (create_large_store(), Operation::Check { condition: Condition::Present });
-    let part = create_part(1, "check", check);
-    let required_bytes = store.compute_required_bytes(&part.encode_payload(b"a"));
-    assert!(matches!(apply_item(&mut store, &part, required_bytes), CommandOutcome::Queued(_)));
-    assert!(store.get_unsettled_bytes() > LARGE_SIZE as u64, "unsettled_bytes omit the value");
-}
