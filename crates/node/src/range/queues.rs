@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use epochkv_consensus::Release;
+use epochkv_consensus::{MemberSet, ProtocolKind, Release};
 use epochkv_kv::{ApplySink, Settle};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -37,6 +37,8 @@ pub(crate) struct QueueState {
     pub has_views: bool,
     /// The queues and the retained outcomes have reached their limit.
     pub is_full: bool,
+    /// The monotonic time until which only the coordinator proposes parts, in dependency order.
+    pub single_lane_until_us: u64,
     stalls: BTreeMap<Bytes, KeyStall>,
 }
 
@@ -54,6 +56,17 @@ impl QueueState {
 }
 
 impl Range {
+    /// Returns the members to which origins must send the parts of transactions.
+    pub fn get_part_proposers(&self, now_us: u64) -> MemberSet {
+        let epoch = self.get_epoch();
+        match epoch.protocol {
+            ProtocolKind::Dependency if now_us < self.data.queues.single_lane_until_us => {
+                MemberSet::from_member(epoch.coordinator)
+            }
+            _ => self.get_proposers(),
+        }
+    }
+
     /// Gives the views the queues with which the epoch opens.
     pub(super) fn open_views(&mut self, context: &mut NodeContext) {
         let Some(store) = self.data.durable.state.find_store() else { return };

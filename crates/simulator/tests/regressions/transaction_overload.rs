@@ -176,9 +176,8 @@ fn sudden_rise_to_nine_tenths_of_the_capacity_is_not_refused() {
     assert_all_have_results(&run_load(std::slice::from_ref(&bookings)), &bookings);
 }
 
-/// An expected failure: dependency order ignores the stamps of attempts, so keys reject parts again and again.
+/// Dependency order ignores the stamps of attempts, so keys reject the parts of different lanes.
 #[test]
-#[should_panic(expected = "bookings have failed")]
 fn bookings_on_common_keys_do_not_starve_in_dependency_order() {
     let bookings = send_bookings(LOAD_START_MS..9_000, 300);
     let scenario = Scenario {

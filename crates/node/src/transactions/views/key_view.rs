@@ -448,6 +448,7 @@ impl Views {
         parts: &mut NodeParts,
     ) {
         parts.context.count_event("part_rejected");
+        self.rejections.record_rejection(range, key, parts);
         let (attempt, part_index) =
             (header.attempt, QueuedPart::from_other_keys(key, &header.other_keys).index);
         let part = match header.is_read_part {
