@@ -58,7 +58,7 @@ impl Expiry {
     pub fn start_due_requests(&mut self, views: &Views, parts: &mut NodeParts) {
         self.handle_responses(parts);
         self.resumed_writes.advance_checks(views, parts);
-        self.timer.start_due_expiries(views, parts);
+        self.timer.start_due_expiries(self.holds.get_count(), views, parts);
     }
 
     /// Returns the count of the clients' requests that are in flight here, and not in the router.

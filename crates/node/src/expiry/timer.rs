@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::TIMER_TOKEN_FLAG;
 use super::confirmations::{Confirmations, Decision, Purpose, find_current_state};
-use super::pacing::HoldPacing;
+use super::pacing::{ClientLoad, HoldPacing, MIN_RUN_INTERVAL_US};
 use crate::clock::durations::{EXPIRY_DELAY_MS, MAX_EARLY_KEY_COUNT};
 use crate::context::NodeContext;
 use crate::range::RangeTable;
@@ -30,8 +30,6 @@ use crate::{Request, Response};
 const LOOKAHEAD_MS: u64 = 300;
 /// The most corrections in flight. It bounds the writes that they add while every write arrives late.
 const MAX_CORRECTION_COUNT: usize = 256;
-/// The shortest time between two runs.
-const MIN_RUN_INTERVAL_US: u64 = 10_000;
 /// The time from the end of a sweep to the next one.
 const SWEEP_INTERVAL_US: u64 = 250_000;
 /// The most requests that one run starts. It bounds the delay of the node's other requests.
@@ -85,7 +83,12 @@ impl ExpiryTimer {
         self.next_run_us.unwrap_or(u64::MAX)
     }
 
-    pub fn start_due_expiries(&mut self, views: &Views, parts: &mut NodeParts) {
+    pub fn start_due_expiries(
+        &mut self,
+        hold_request_count: usize,
+        views: &Views,
+        parts: &mut NodeParts,
+    ) {
         let now_us = parts.context.get_time_us();
         compare_measurements(parts.context);
         while self.corrections.len() + self.confirmations.count_keys(Purpose::Correction)
@@ -129,8 +132,9 @@ impl ExpiryTimer {
                 }
             }
             let delay_ms = parts.requests.get_transaction_delay_ms();
+            let load = ClientLoad { delay_ms, hold_request_count };
             for (range, key) in
-                self.pacing.take_holds(MAX_RUN_REQUEST_COUNT, delay_ms, passed_ms, now_us)
+                self.pacing.take_holds(MAX_RUN_REQUEST_COUNT, load, passed_ms, now_us)
             {
                 // The first holds of a burst would otherwise wait for their common deadline, and start in one cycle.
                 let is_paced = self.pacing.get_waiting_count() > 0 && key.deadline_ms > passed_ms;
