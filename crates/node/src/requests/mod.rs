@@ -130,7 +130,7 @@ pub(crate) struct RequestRouter {
     new_transactions: Vec<u64>,
     /// The count of those that the origin has taken, and not admitted.
     waiting_transaction_count: usize,
-    /// The highest processing delay that the origin's proposers report.
+    /// The median processing delay that the origin's proposers report.
     proposer_delay_ms: u16,
     lookup_responses: Vec<InternalResponse>,
     component_responses: Vec<InternalResponse>,

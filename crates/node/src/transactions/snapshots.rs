@@ -54,9 +54,10 @@ impl DrainPause {
     pub fn request_pause(&mut self, snapshot_id: u64, is_admin: bool, now_us: u64) -> u64 {
         if let Some(ended) = self.interval_us.take_if(|interval| interval.end <= now_us) {
             self.ended_us.push(ended.clone());
-            let is_deferring =
-                |pause: &Range<u64>| !pause.is_empty() && !self.allows_drain(pause.end - 1, now_us);
-            self.ended_us = self.ended_us.iter().cloned().filter(is_deferring).collect();
+            let is_deferring = |pause: &&Range<u64>| {
+                !pause.is_empty() && !self.allows_drain(pause.end - 1, now_us)
+            };
+            self.ended_us = self.ended_us.iter().filter(is_deferring).cloned().collect();
             self.previous_us = Some(ended);
             self.snapshot_ids.clear();
         }

@@ -143,6 +143,16 @@ fn bookings_keep_their_latency_while_all_holds_of_a_rush_expire() {
 }
 
 #[test]
+fn start_of_a_mass_expiry_at_seven_tenths_of_the_capacity_fails_no_booking() {
+    let bookings = [
+        send_bookings(EXPIRY_MS - 2_000..EXPIRY_MS - 1_000, CAPACITY_PER_S * 35 / 100),
+        send_bookings(EXPIRY_MS - 1_000..EXPIRY_MS + 3_000, CAPACITY_PER_S * 70 / 100),
+    ]
+    .concat();
+    assert_all_have_results(&run_mass_expiry(bookings.clone(), EXPIRY_MS + 8_000), &bookings);
+}
+
+#[test]
 fn holds_that_expire_under_overload_return_their_units_once() {
     let bookings = send_bookings(EXPIRY_MS - 1_000..EXPIRY_MS + 4_000, 3 * CAPACITY_PER_S);
     let report = run_mass_expiry(bookings, EXPIRY_MS + 12_000);
