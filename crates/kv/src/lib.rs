@@ -21,6 +21,7 @@ mod removal;
 mod request_id;
 mod reservation;
 mod scan;
+mod slab_map;
 mod snapshot;
 mod store;
 mod transaction;
@@ -57,6 +58,7 @@ pub use request_id::{
     get_request_expiry_s, is_permanent_id, normalize_request_id,
 };
 pub use reservation::Reservation;
+pub use slab_map::{HashIndex, KeyHash, PrefetchableSlab, SlabMap};
 pub use snapshot::{
     QueueCopy, QueueEffects, QueueSummary, RecordSelection, ResolvedQueues, RoundFailure,
     SalvagedQueues, SnapshotQuery, SnapshotResolver,

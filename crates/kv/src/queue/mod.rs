@@ -32,7 +32,7 @@ pub use view::{QueueView, ViewEntry, ViewPosition};
 pub use votes::{AttemptKnowledge, AttemptStatus, Vote};
 
 /// The count of entries between the one that a drain evaluates and the one that it prefetches.
-const PREFETCH_DISTANCE: usize = 3;
+pub(crate) const PREFETCH_DISTANCE: usize = 3;
 
 /// A key of a hash table. Comparing a short one reads no further cache line.
 pub type InlineKey = SmallVec<[u8; 40]>;

@@ -12,19 +12,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::ACCESS_GROUP_SIZE;
 use super::table::{StoreTable, section_tags};
 use crate::codec::{Reader, Writer};
 use crate::packed_map::{Entry, KeyBuffer, PackedMap, Page};
 use crate::payload::PayloadView;
 use crate::queue::{EntrySizes, IdState};
 use crate::{
-    Attempt, AttemptOutcome, EncodedKeys, EntryNumber, InlineKey, MAX_KEY_SIZE, QueueEntry,
-    RestoredRecord, RetainedOutcome,
+    Attempt, AttemptOutcome, EncodedKeys, EntryNumber, InlineKey, KeyHash, MAX_KEY_SIZE,
+    QueueEntry, RestoredRecord, RetainedOutcome, SlabMap, prefetch_value,
 };
 
 /// What an entry counts for beside its key and its value's contents. Like the next constant, it is near the true size.
@@ -113,10 +113,12 @@ struct KeyEntries<Value> {
     maxima: EntrySizes,
 }
 
+type KeyMap<Value> = SlabMap<InlineKey, KeyEntries<Value>>;
+
 #[derive(Clone)]
 pub(super) struct EntryTable<Value> {
     /// The keys with entries. A clone shares it until the next change. `None` while there is no entry.
-    keys: Option<Arc<FxHashMap<InlineKey, KeyEntries<Value>>>>,
+    keys: Option<Arc<KeyMap<Value>>>,
     /// The sum of [`measure_entries`] over the keys.
     size: u64,
 }
@@ -161,6 +163,43 @@ fn find_index<Value>(entries: &Entries<Value>, number: EntryNumber) -> Result<us
     }
 }
 
+/// The lookups of one group of accesses in the tables of their stores, whose steps overlap.
+pub(super) struct EntryPrefetch<'a, Value, Tag> {
+    lookups: SmallVec<[(&'a KeyMap<Value>, KeyHash, Tag); ACCESS_GROUP_SIZE]>,
+}
+
+impl<'a, Value, Tag> EntryPrefetch<'a, Value, Tag> {
+    pub fn new() -> Self {
+        Self { lookups: SmallVec::new() }
+    }
+
+    #[inline]
+    pub fn add_lookup(&mut self, table: &'a EntryTable<Value>, key: &[u8], tag: Tag) {
+        if let Some(keys) = table.keys.as_deref() {
+            prefetch_value(keys);
+            self.lookups.push((keys, KeyHash::from_key(key), tag));
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_slots(&self) {
+        self.lookups.iter().for_each(|(keys, hash, _)| keys.prefetch_slot(*hash));
+    }
+
+    /// Drops the lookups that find nothing.
+    #[inline]
+    pub fn prefetch_keys(&mut self) {
+        self.lookups.retain(|(keys, hash, _)| keys.prefetch_entry(*hash));
+    }
+
+    /// Iterates over the entries of each key, which rarely are those of another key.
+    #[inline]
+    pub fn iter_entries(&self) -> impl Iterator<Item = (&'a [(EntryNumber, Value)], &Tag)> {
+        (self.lookups.iter())
+            .filter_map(|(keys, hash, tag)| Some((&keys.find_candidate(*hash)?.entries[..], tag)))
+    }
+}
+
 impl<Value: TableValue> EntryTable<Value> {
     /// Returns the entries of `key`, in ascending order.
     #[inline]
@@ -186,18 +225,21 @@ impl<Value: TableValue> EntryTable<Value> {
 
     /// Iterates over the keys that have entries, in no useful order.
     pub fn iter_keys(&self) -> impl Iterator<Item = Bytes> {
-        self.keys.iter().flat_map(|keys| keys.keys().map(|key| Bytes::copy_from_slice(key)))
+        self.keys
+            .iter()
+            .flat_map(|keys| keys.iter_entries().map(|(key, _)| Bytes::copy_from_slice(key)))
     }
 
     pub fn put_value(&mut self, key: &[u8], number: EntryNumber, value: Value) {
         let (keys, entry) = (Arc::make_mut(self.keys.get_or_insert_default()), [(number, value)]);
         self.size += measure_entries(key, &entry);
         let sizes = compute_maxima(&entry);
-        let Some(KeyEntries { entries, maxima }) = keys.get_mut(key) else {
-            let item = KeyEntries { entries: entry.into(), maxima: sizes };
-            keys.insert(InlineKey::from_slice(key), item);
-            return;
-        };
+        let KeyEntries { entries, maxima } = keys.get_or_insert_with(key, || {
+            (
+                InlineKey::from_slice(key),
+                KeyEntries { entries: Vec::with_capacity(1), maxima: sizes },
+            )
+        });
         let [entry] = entry;
         match find_index(entries, number) {
             Ok(index) => {
@@ -218,16 +260,16 @@ impl<Value: TableValue> EntryTable<Value> {
         update: impl FnOnce(&mut Entries<Value>) -> R,
     ) -> Option<R> {
         let keys = Arc::make_mut(self.keys.as_mut()?);
-        let KeyEntries { entries, maxima } = keys.get_mut(key)?;
-        self.size -= measure_entries(key, entries);
-        let result = update(entries);
-        self.size += measure_entries(key, entries);
-        *maxima = compute_maxima(entries);
-        if entries.is_empty() {
-            keys.remove(key);
-            self.keys.take_if(|keys| keys.is_empty());
-        }
-        Some(result)
+        let mut result = None;
+        keys.update_or_remove(key, |KeyEntries { entries, maxima }| {
+            self.size -= measure_entries(key, entries);
+            result = Some(update(entries));
+            self.size += measure_entries(key, entries);
+            *maxima = compute_maxima(entries);
+            !entries.is_empty()
+        });
+        self.keys.take_if(|keys| keys.get_count() == 0);
+        result
     }
 }
 
@@ -242,7 +284,7 @@ impl<Value: TableValue> StoreTable for EntryTable<Value> {
 
     fn export_map(&self) -> PackedMap {
         let mut encoded = Vec::new();
-        for (key, item) in self.keys.iter().flat_map(|keys| keys.iter()) {
+        for (key, item) in self.keys.iter().flat_map(|keys| keys.iter_entries()) {
             encoded.extend(item.entries.iter().map(|(number, value)| {
                 let bytes =
                     postcard::to_extend(value, Vec::new()).expect("encoding to a Vec cannot fail");
@@ -291,10 +333,11 @@ impl<Value: TableValue> StoreTable for EntryTable<Value> {
 
     fn split_at_keys(&self, split_keys: &[Bytes]) -> impl Iterator<Item = Self> {
         let mut parts = vec![Self::default(); split_keys.len() + 1];
-        for (key, item) in self.keys.iter().flat_map(|keys| keys.iter()) {
+        for (key, item) in self.keys.iter().flat_map(|keys| keys.iter_entries()) {
             let part = &mut parts[split_keys.partition_point(|split_key| split_key[..] <= key[..])];
             part.size += measure_entries(key, &item.entries);
-            Arc::make_mut(part.keys.get_or_insert_default()).insert(key.clone(), item.clone());
+            Arc::make_mut(part.keys.get_or_insert_default())
+                .get_or_insert_with(key, || (key.clone(), item.clone()));
         }
         parts.into_iter()
     }

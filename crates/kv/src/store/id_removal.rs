@@ -12,6 +12,7 @@ use super::Store;
 use super::fingerprint_table::{FingerprintBatch, copy_block_command_key};
 use crate::codec::{Reader, Scratch};
 use crate::packed_map::Entry;
+use crate::packed_map::prefetch_value;
 use crate::queue::QueuedId;
 use crate::records::{RequestRecord, get_stamp_s};
 use crate::removal::RemovedIds;
@@ -182,6 +183,13 @@ impl IdRemoval {
         };
         (!self.removed.is_empty() && self.removed.iter_at_key(key).any(includes_id))
             || self.extension.expired.contains_id(id)
+    }
+
+    /// Starts to load what [`Self::must_expire`] reads into the cache.
+    #[inline]
+    pub fn prefetch_checked_fields(&self) {
+        prefetch_value(&self.removed);
+        prefetch_value(&self.extension.expired);
     }
 
     pub fn get_adopted_expired_ids(&self) -> &ExpiredIdSet {
