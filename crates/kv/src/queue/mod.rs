@@ -8,6 +8,7 @@
 
 mod bounds;
 mod evaluator;
+mod id_positions;
 mod sizes;
 mod view;
 mod votes;
@@ -19,12 +20,12 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::key_state::KeyState;
 use crate::payload::{PartView, PayloadView};
 use crate::{
-    Attempt, AttemptOutcome, CommandTime, EncodedKeys, ReadResult, WriteResult, prefetch_value,
+    Attempt, AttemptOutcome, CommandTime, EncodedKeys, KeyHash, ReadResult, WriteResult,
+    prefetch_value,
 };
 pub use evaluator::{EntryEvaluation, QueueEvaluator};
 pub(crate) use sizes::EntrySizes;
@@ -168,8 +169,8 @@ impl QueueEntry {
         }
     }
 
-    fn iter_id_hashes(&self) -> impl Iterator<Item = u64> {
-        self.ids.iter().map(|queued| xxh3_64(&queued.id))
+    fn iter_id_hashes(&self) -> impl Iterator<Item = KeyHash> {
+        self.ids.iter().map(|queued| KeyHash::from_key(&queued.id[..]))
     }
 
     /// Returns the attempt, if this is a part that votes.
@@ -412,7 +413,7 @@ impl KeyQueue {
     }
 
     /// Returns the hashes of the request IDs that occur more than once. Only their uses can affect another entry.
-    fn find_shared_id_hashes(&self) -> FxHashSet<u64> {
+    fn find_shared_id_hashes(&self) -> FxHashSet<KeyHash> {
         if self.entries.len() < 2 {
             return FxHashSet::default();
         }

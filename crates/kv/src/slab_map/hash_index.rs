@@ -9,7 +9,7 @@ const MIN_SLOT_COUNT: usize = 8;
 const EMPTY_SLOT: u64 = 0;
 
 /// The hash of a key in a [`HashIndex`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct KeyHash(u32);
 
 impl KeyHash {
@@ -97,6 +97,18 @@ impl HashIndex {
     fn resize_slots(&mut self, slot_count: usize) {
         let slots = std::mem::replace(&mut self.slots, vec![EMPTY_SLOT; slot_count].into());
         slots.into_iter().filter(|&slot| slot != EMPTY_SLOT).for_each(|slot| self.write_slot(slot));
+    }
+
+    /// Keeps only the indexes for which `is_kept` holds. There remains room for half as many as it had.
+    pub fn retain(&mut self, is_kept: impl Fn(usize) -> bool) {
+        let previous_count = self.count;
+        for slot in self.slots.iter_mut().filter(|slot| **slot != EMPTY_SLOT) {
+            if !is_kept(decode_slot(*slot).1) {
+                (*slot, self.count) = (EMPTY_SLOT, self.count - 1);
+            }
+        }
+        let slot_count = MIN_SLOT_COUNT.max(previous_count.max(2 * self.count).next_power_of_two());
+        self.resize_slots(if self.is_empty() { 0 } else { slot_count });
     }
 
     /// Removes `index`, which must be there under `hash`.

@@ -1,12 +1,9 @@
 //! What this node has heard about each attempt, for all its views together.
 //!
 //! A view holds an attempt until the outcome is known, and a coordinator's view until it is forgotten. Votes arrive within
-//! milliseconds, so the undecided attempts have a table of their own, which stays in the cache.
+//! milliseconds, so most states reuse memory that is still in the cache.
 
-use std::collections::hash_map::Entry;
-
-use epochkv_kv::{Attempt, AttemptKnowledge, AttemptOutcome, ViewPosition, Vote};
-use rustc_hash::FxHashMap;
+use epochkv_kv::{Attempt, AttemptKnowledge, AttemptOutcome, KeyHash, SlabMap, ViewPosition, Vote};
 use smallvec::SmallVec;
 
 use super::ViewId;
@@ -14,6 +11,8 @@ use super::ViewId;
 /// How long the votes of an attempt stay while no view has a part of it.
 const UNUSED_LIFETIME_US: u64 = 2_000_000;
 const SWEEP_INTERVAL_US: u64 = 1_000_000;
+/// The most states that are prefetched together.
+pub(super) const STATE_GROUP_SIZE: usize = 64;
 
 /// A set of the parts of one attempt, by index.
 #[derive(Clone, Copy, Debug, Default)]
@@ -91,6 +90,12 @@ impl AttemptState {
         self.outcome = Some(outcome);
     }
 
+    /// Notes that the key of the part `part_index` has logged `outcome`.
+    pub fn record_logged_outcome(&mut self, part_index: u8, outcome: AttemptOutcome) {
+        self.record_outcome(outcome);
+        self.settled_parts.insert(part_index);
+    }
+
     pub fn get_knowledge(&self) -> AttemptKnowledge {
         let find_vote = |index| match self.failed_parts.contains(index) {
             true => Some(Vote::No),
@@ -122,19 +127,32 @@ impl AttemptState {
 
 #[derive(Debug, Default)]
 pub(super) struct AttemptTable {
-    states: FxHashMap<Attempt, AttemptState>,
-    /// The attempts that have stayed after [`Self::finish_voting`]. None is in `states` too.
-    decided_states: FxHashMap<Attempt, AttemptState>,
+    states: SlabMap<Attempt, AttemptState>,
     next_sweep_us: u64,
 }
 
 impl AttemptTable {
     pub fn get_count(&self) -> usize {
-        self.states.len() + self.decided_states.len()
+        self.states.get_count()
+    }
+
+    /// Loads the states of the first [`STATE_GROUP_SIZE`] `attempts` into the cache, with their cache misses overlapping.
+    pub fn prefetch_states(&self, attempts: impl Iterator<Item = Attempt>) {
+        let mut hashes = SmallVec::<[_; STATE_GROUP_SIZE]>::new();
+        for attempt in attempts.take(STATE_GROUP_SIZE) {
+            let hash = KeyHash::from_key(&attempt);
+            self.states.prefetch_slot(hash);
+            hashes.push(hash);
+        }
+        hashes.iter().for_each(|&hash| _ = self.states.prefetch_entry(hash));
+    }
+
+    pub fn find(&self, attempt: Attempt) -> Option<&AttemptState> {
+        self.states.get(&attempt)
     }
 
     pub fn find_mut(&mut self, attempt: Attempt) -> Option<&mut AttemptState> {
-        self.states.get_mut(&attempt).or_else(|| self.decided_states.get_mut(&attempt))
+        self.states.get_mut(&attempt)
     }
 
     /// Returns the state of `attempt`, of which a view has a part.
@@ -143,38 +161,28 @@ impl AttemptTable {
     }
 
     pub fn get_or_insert(&mut self, attempt: Attempt, now_us: u64) -> &mut AttemptState {
-        match self.states.entry(attempt) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => (self.decided_states.get_mut(&attempt)).unwrap_or_else(|| {
-                entry.insert(AttemptState { used_at_us: now_us, ..Default::default() })
-            }),
-        }
+        self.states.get_or_insert_with(&attempt, || {
+            (attempt, AttemptState { used_at_us: now_us, ..Default::default() })
+        })
     }
 
     /// Notes that all holders of `attempt` know its `outcome`.
     pub fn finish_voting(&mut self, attempt: Attempt, outcome: AttemptOutcome) {
-        let state = self.states.remove(&attempt).or_else(|| self.decided_states.remove(&attempt));
-        let Some(mut state) = state else { return };
-        let had_holders = !state.holders.is_empty();
-        state.holders.retain(|holder| holder.is_coordinator);
-        state.holders.iter_mut().for_each(|holder| holder.position = None);
-        // A void attempt is decided without the votes of this node's other parts, which may be yet to execute.
-        if !had_holders || !state.holders.is_empty() || outcome == AttemptOutcome::Void {
-            self.decided_states.insert(attempt, state);
-        }
+        self.states.update_or_remove(&attempt, |state| {
+            let had_holders = !state.holders.is_empty();
+            state.holders.retain(|holder| holder.is_coordinator);
+            state.holders.iter_mut().for_each(|holder| holder.position = None);
+            // A void attempt is decided without the votes of this node's other parts, which may be yet to execute.
+            !had_holders || !state.holders.is_empty() || outcome == AttemptOutcome::Void
+        });
     }
 
     /// Notes that `view` has finished its part of `attempt`.
     pub fn remove_holder(&mut self, attempt: Attempt, view: ViewId) {
-        for states in [&mut self.decided_states, &mut self.states] {
-            if let Entry::Occupied(mut entry) = states.entry(attempt) {
-                entry.get_mut().holders.retain(|holder| holder.view != view);
-                if entry.get().holders.is_empty() {
-                    entry.remove();
-                }
-                return;
-            }
-        }
+        self.states.update_or_remove(&attempt, |state| {
+            state.holders.retain(|holder| holder.view != view);
+            !state.holders.is_empty()
+        });
     }
 
     /// Notes that `view` has ended with its epoch. The votes, or the `outcome` that it knew, stay for the view of the next one.
@@ -200,11 +208,8 @@ impl AttemptTable {
             return;
         }
         self.next_sweep_us = now_us + SWEEP_INTERVAL_US;
-        for states in [&mut self.states, &mut self.decided_states] {
-            states.retain(|_, state| {
-                !state.holders.is_empty() || now_us < state.used_at_us + UNUSED_LIFETIME_US
-            });
-            states.shrink_to(4 * states.len());
-        }
+        self.states.retain(|state| {
+            !state.holders.is_empty() || now_us < state.used_at_us + UNUSED_LIFETIME_US
+        });
     }
 }

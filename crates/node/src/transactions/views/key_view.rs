@@ -9,8 +9,9 @@ use epochkv_kv::{
     EntryNumber, InlineKey, PartHeader, QueueEntry, QueueView, ReadResult, ViewPosition, Vote,
     WriteResult,
 };
+use smallvec::SmallVec;
 
-use super::attempts::{AttemptState, Holder};
+use super::attempts::{AttemptState, Holder, STATE_GROUP_SIZE};
 use super::delays::{DelayHistory, ShortTime};
 use super::receivers::NodeList;
 use super::reports::send_report;
@@ -308,26 +309,39 @@ impl Views {
         }
     }
 
-    /// Takes the vote of the part `part_index` of `attempt`, which may precede this node's own parts.
-    pub fn handle_vote(&mut self, attempt: Attempt, part_index: u8, vote: Vote, now_us: u64) {
-        let state = self.attempts.get_or_insert(attempt, now_us);
-        state.record_vote(part_index, vote);
-        if state.has_news() {
-            self.notify_holders(attempt);
+    /// Takes the `notices` of other keys. A vote may precede this node's own parts.
+    pub fn handle_notices(&mut self, notices: &[PartNotice], now_us: u64) {
+        for group in notices.chunks(STATE_GROUP_SIZE) {
+            self.attempts.prefetch_states(group.iter().map(|notice| notice.attempt));
+            let mut changed = SmallVec::<[_; STATE_GROUP_SIZE]>::new();
+            for &PartNotice { attempt, part_index, fact } in group {
+                let state = match fact {
+                    PartFact::Voted(vote) => {
+                        let state = self.attempts.get_or_insert(attempt, now_us);
+                        state.record_vote(part_index, vote);
+                        state
+                    }
+                    PartFact::Logged(outcome) => {
+                        let Some(state) = self.attempts.find_mut(attempt) else { continue };
+                        state.record_logged_outcome(part_index, outcome);
+                        state
+                    }
+                };
+                changed.extend(state.has_news().then_some(attempt));
+            }
+            self.prefetch_holders(&changed);
+            changed.iter().for_each(|&attempt| self.update_attempt(attempt, |_| {}));
         }
     }
 
     /// Notes that the key of the part `part_index` has logged `outcome`.
-    pub fn handle_logged_outcome(
+    pub(super) fn handle_logged_outcome(
         &mut self,
         attempt: Attempt,
         part_index: u8,
         outcome: AttemptOutcome,
     ) {
-        self.update_attempt(attempt, |state| {
-            state.record_outcome(outcome);
-            state.settled_parts.insert(part_index);
-        });
+        self.update_attempt(attempt, |state| state.record_logged_outcome(part_index, outcome));
     }
 
     /// Evaluates what has become possible in the view `id`, if it still exists, and announces the results.

@@ -7,6 +7,7 @@ use epochkv_kv::{Attempt, AttemptOutcome, Settle, ViewPosition};
 use super::attempts::Holder;
 use super::inquiries::{INQUIRY_DELAY_US, find_other_key};
 use super::key_view::QueuedPart;
+use super::prefetch::VIEW_GROUP_SIZE;
 use super::{ViewId, Views};
 use crate::range::KeyStall;
 use crate::transactions::NodeParts;
@@ -60,6 +61,12 @@ pub(super) struct Schedule {
     /// The first undecided part at the last visit, and since when it is that.
     first_undecided: Option<(Attempt, u64)>,
     pub is_stalled: bool,
+}
+
+impl Schedule {
+    pub fn is_settle_due(&self, now_us: u64) -> bool {
+        self.settle_at_us.is_some_and(|at_us| now_us >= at_us)
+    }
 }
 
 /// Returns whether a proposal that was last made at `proposed_at_us`, or never, is due.
@@ -125,6 +132,9 @@ impl Views {
 
     /// Follows a `Settle` that has `forgotten` these attempts, which are in ascending order.
     pub(super) fn remove_retained_parts(&mut self, id: ViewId, forgotten: &[Attempt]) {
+        if self.views[id].retained.len() > 1 {
+            self.attempts.prefetch_states(forgotten.iter().copied());
+        }
         self.views[id].retained.retain(|part| {
             let is_forgotten = forgotten.binary_search(&part.attempt).is_ok();
             if is_forgotten {
@@ -137,7 +147,11 @@ impl Views {
     pub(super) fn visit_views(&mut self, pause: &DrainPause, parts: &mut NodeParts) {
         let later_visits = self.visits.split_off(&(parts.context.get_time_us() + 1));
         for (at_us, ids) in std::mem::replace(&mut self.visits, later_visits) {
-            for id in ids {
+            for (index, &id) in ids.iter().enumerate() {
+                if index % VIEW_GROUP_SIZE == 0 {
+                    let group = &ids[index..ids.len().min(index + VIEW_GROUP_SIZE)];
+                    self.prefetch_visits(group, parts.context.get_time_us());
+                }
                 let schedule = self.views.get_mut(id).map(|view| &mut view.schedule);
                 if schedule
                     .and_then(|schedule| schedule.visit_at_us.take_if(|us| *us == at_us))
@@ -219,6 +233,7 @@ impl Views {
         let drains = pause.allows_drain(due_us, now_us);
         *deferred_since_us = (!drains).then_some(due_us);
         let mut settle = Settle { drains, ..Settle::default() };
+        self.attempts.prefetch_states(self.views[id].iter_attempts().map(|(attempt, _)| attempt));
         self.collect_forgotten(id, &mut settle, parts);
         self.collect_outcomes(id, &mut settle, now_us);
         let view = &mut self.views[id];

@@ -101,7 +101,8 @@ impl Views {
     ) {
         let Some(Request::Scan(scan)) = parts.requests.find_request(request_number) else { return };
         let end = page.next_start.as_ref().or(scan.end.as_ref());
-        let mut queued = Vec::from_iter(self.ranges[&range].keys.iter().filter(|&(key, &id)| {
+        let keys = self.ranges[&range].keys.iter_indexes().map(|id| (&self.views[id].key, id));
+        let mut queued = Vec::from_iter(keys.filter(|&(key, id)| {
             key[..] >= scan.start
                 && end.is_none_or(|end| key[..] < end[..])
                 && !self.views[id].queue.get_positions().is_empty()
@@ -113,7 +114,7 @@ impl Views {
             page.entries.retain(|entry| entry.key < key[..]);
             page.next_start = Some(Bytes::copy_from_slice(key));
         }
-        let ids = Vec::from_iter(queued.into_iter().map(|(_, &id)| id));
+        let ids = Vec::from_iter(queued.into_iter().map(|(_, id)| id));
         let waiting =
             WaitingScan { request_number, page, key_count: ids.len(), states: Vec::new() };
         let response = if ids.is_empty() {
