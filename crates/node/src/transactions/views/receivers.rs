@@ -38,8 +38,14 @@ pub(super) fn find_members<'a>(
     context: &'a NodeContext,
 ) -> &'a [NodeId] {
     let route = context.find_key_route(key);
-    let is_local = route.is_none_or(|route| route.nodes.contains(&context.get_own_id()));
-    let local = is_local.then(|| ranges.find(ranges.find_id_by_key(key)?)).flatten();
+    // Only a local replica can be ahead of the directory.
+    let may_be_outdated = route.is_none_or(|route| {
+        route.nodes.contains(&context.get_own_id())
+            && ranges
+                .find(route.range)
+                .is_none_or(|range| range.get_epoch().route_number != route.number)
+    });
+    let local = may_be_outdated.then(|| ranges.find(ranges.find_id_by_key(key)?)).flatten();
     match (local, route) {
         (Some(range), Some(route)) if route.number > range.get_epoch().route_number => route.nodes,
         (Some(range), _) => &range.data.nodes,
