@@ -44,6 +44,13 @@ impl KeyState {
         has_original.then(|| Self { value: StateValue::Shared(replacement.clone()), ..*self })
     }
 
+    /// Returns whether `record` has this value, version and lifetime.
+    #[inline]
+    pub fn equals_record(&self, record: KeyRecord) -> bool {
+        (self.version, self.lifetime) == (record.version, record.lifetime)
+            && self.as_record().value == record.value
+    }
+
     #[inline]
     pub fn as_record(&self) -> KeyRecord<'_> {
         let value = match &self.value {
@@ -57,8 +64,7 @@ impl KeyState {
 
 impl PartialEq for KeyState {
     fn eq(&self, other: &Self) -> bool {
-        (self.version, self.lifetime) == (other.version, other.lifetime)
-            && self.as_record().value == other.as_record().value
+        self.equals_record(other.as_record())
     }
 }
 
@@ -80,15 +86,23 @@ impl From<KeyRecord<'_>> for KeyState {
 
 impl From<&ReadResult> for KeyState {
     fn from(state: &ReadResult) -> Self {
-        match state.value.as_ref().filter(|value| value.len() > MAX_INLINE_SIZE) {
-            Some(value) => Self {
-                value: StateValue::Shared(value.clone()),
-                version: state.version,
-                lifetime: state.lifetime,
-            },
-            None => KeyRecord::from(state).into(),
+        if has_long_value(state) { state.clone().into() } else { KeyRecord::from(state).into() }
+    }
+}
+
+impl From<ReadResult> for KeyState {
+    fn from(state: ReadResult) -> Self {
+        match (has_long_value(&state), state) {
+            (true, ReadResult { value: Some(value), version, lifetime }) => {
+                Self { value: StateValue::Shared(value), version, lifetime }
+            }
+            (_, state) => KeyRecord::from(&state).into(),
         }
     }
+}
+
+fn has_long_value(state: &ReadResult) -> bool {
+    state.value.as_ref().is_some_and(|value| value.len() > MAX_INLINE_SIZE)
 }
 
 impl From<KeyState> for ReadResult {

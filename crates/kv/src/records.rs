@@ -48,12 +48,16 @@ const STATUSES: [WriteStatus; 14] = [
 
 /// Parses a counter as Redis does: no `+`, whitespace, leading zero or `-0`.
 pub fn parse_counter(text: &[u8]) -> Option<i64> {
-    match text {
-        [b'0'] | [b'1'..=b'9', ..] | [b'-', b'1'..=b'9', ..] if text.len() <= 20 => {
-            str::from_utf8(text).ok()?.parse().ok()
-        }
-        _ => None,
-    }
+    let (sign, digits) = match text {
+        [b'0'] => return Some(0),
+        [b'1'..=b'9', ..] => (1, text),
+        [b'-', b'1'..=b'9', ..] => (-1, &text[1..]),
+        _ => return None,
+    };
+    digits.iter().try_fold(0_i64, |value, byte| {
+        let digit = byte.is_ascii_digit().then(|| i64::from(byte - b'0'))?;
+        value.checked_mul(10)?.checked_add(sign * digit)
+    })
 }
 
 /// Returns the stamp of an encoded key record or request record.
@@ -164,6 +168,20 @@ impl<'a> KeyRecord<'a> {
     pub fn decode_stored(bytes: &'a [u8]) -> Self {
         Self::decode(bytes).expect("a stored key record is valid")
     }
+
+    /// Overwrites the stamp and the timestamp of the stored record in `bytes`, which has a timestamp.
+    #[inline]
+    pub fn overwrite_timestamp(bytes: &mut [u8], stamp_s: u32, timestamp: &EncodedAttempt) {
+        let mut reader = Reader(bytes);
+        let flags = reader.read_u32().and(reader.read_varint()).and(reader.read_byte());
+        assert!(
+            flags.is_some_and(|flags| flags & TIMESTAMP_FLAG != 0),
+            "flags {flags:?} lack a timestamp"
+        );
+        let offset = bytes.len() - reader.0.len();
+        (&mut bytes[offset..]).write_slice(timestamp);
+        (&mut bytes[..]).write_slice(&stamp_s.to_le_bytes());
+    }
 }
 
 impl WriteResult {
@@ -265,6 +283,23 @@ impl<'a> RequestRecord<'a> {
             was_present: self.was_present,
             counter: self.counter,
             previous_value: self.previous_value.map(convert_value),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn counter_is_the_canonical_text_of_an_integer(
+            text in "[-+ ]?([0-9a]{0,21}|922337203685477580[6-9])",
+        ) {
+            let expected = text.parse().ok().filter(|value: &i64| value.to_string() == text);
+            prop_assert_eq!(parse_counter(text.as_bytes()), expected);
         }
     }
 }

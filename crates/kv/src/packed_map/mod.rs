@@ -93,6 +93,14 @@ impl PackedMap {
         Some((page.get_entry(slot), page))
     }
 
+    /// Returns the value at `position` for a change in place, which must not make or end a tombstone. An oversized page,
+    /// whose value readers may share, permits none.
+    #[inline]
+    pub fn find_value_mut(&mut self, Position { cursor, slot }: Position) -> Option<&mut [u8]> {
+        let branch = Arc::make_mut(&mut Arc::make_mut(self.root.as_mut()?).children[cursor.branch]);
+        branch.children[cursor.page].find_value_mut(slot.ok()?)
+    }
+
     fn get_page(&self, cursor: PageCursor) -> Option<&Page> {
         self.root.as_ref()?.children.get(cursor.branch)?.children.get(cursor.page)
     }

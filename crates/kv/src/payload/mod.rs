@@ -357,8 +357,8 @@ impl<'a> PayloadView<'a> {
                 .iter()
                 .map(|step| get_id(&step.command))
                 .collect(),
-            Self::Part(part) => part.id.iter().map(|&id| (id, false)).collect(),
-            Self::Settle(..) => SmallVec::new(),
+            Self::Part(PartView { id: Some(id), .. }) => smallvec![(*id, false)],
+            Self::Part(_) | Self::Settle(..) => SmallVec::new(),
         }
     }
 

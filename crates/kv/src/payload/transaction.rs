@@ -9,7 +9,9 @@
 use smallvec::SmallVec;
 
 use super::steps::{encode_steps, read_steps};
-use super::{Change, KIND_MASK, OperationView, PART, encode_header, read_operation};
+use super::{
+    Change, KIND_MASK, OperationView, PART, encode_header, read_operation, read_reservation,
+};
 use crate::codec::{Reader, Writer, select_flag};
 use crate::request_id::EncodedId;
 use crate::{Attempt, EncodedKeys, LifetimeOperation, Part};
@@ -62,16 +64,37 @@ impl<'a> PartView<'a> {
         hides_hold: bool,
         mut reader: Reader<'a>,
     ) -> Option<Self> {
+        let part = Self::read_header(key, id, hides_hold, &mut reader)?;
+        EncodedKeys::from_bytes(part.other_keys.0)?;
+        part.read_operations(reader)
+    }
+
+    /// Returns the part in `payload`, if it is one, without its operations, and their encoding. `payload` must have been
+    /// decoded before, because this does not validate the other keys.
+    #[inline]
+    pub fn decode_queued_header(payload: &'a [u8]) -> Option<(Self, Reader<'a>)> {
+        let mut reader = Reader(payload);
+        let (key, id) = (reader.read_sized()?, EncodedId::read(&mut reader)?);
+        let hides_hold = read_reservation(&mut reader).is_some();
+        reader.0.first().filter(|&tag| tag & KIND_MASK == PART)?;
+        Some((Self::read_header(key, id, hides_hold, &mut reader)?, reader))
+    }
+
+    #[inline]
+    fn read_header(
+        key: &'a [u8],
+        id: EncodedId<'a>,
+        hides_hold: bool,
+        reader: &mut Reader<'a>,
+    ) -> Option<Self> {
         let known_bits = KIND_MASK | ATTEMPT_FLAG | RETURNS_VALUES_FLAG | READ_PART_FLAG;
         let tag = reader.read_byte().filter(|tag| tag & !known_bits == 0)?;
         let id = (tag & READ_PART_FLAG == 0).then_some(id);
-        let attempt =
-            if tag & ATTEMPT_FLAG == 0 { None } else { Some(Attempt::read(&mut reader)?) };
+        let attempt = if tag & ATTEMPT_FLAG == 0 { None } else { Some(Attempt::read(reader)?) };
         let fingerprint = u64::from_le_bytes(reader.read_array()?);
         let returns_values = tag & RETURNS_VALUES_FLAG != 0;
-        let (other_keys, operations) =
-            (EncodedKeys::from_bytes(reader.read_sized()?)?, SmallVec::new());
-        let mut part = Self {
+        let (other_keys, operations) = (EncodedKeys(reader.read_sized()?), SmallVec::new());
+        Some(Self {
             key,
             id,
             attempt,
@@ -80,13 +103,18 @@ impl<'a> PartView<'a> {
             hides_hold,
             other_keys,
             operations,
-        };
+        })
+    }
+
+    /// Adds the operations in `reader` to a header.
+    #[inline]
+    pub fn read_operations(mut self, reader: Reader<'a>) -> Option<Self> {
         read_steps(reader, |is_required, mut body| {
             let OperationView::Change(change) = read_operation(&mut body)? else { return None };
-            (body.0.is_empty() && (id.is_some() || change.is_read()))
-                .then(|| part.operations.push(PartOperationView { change, is_required }))
+            (body.0.is_empty() && (self.id.is_some() || change.is_read()))
+                .then(|| self.operations.push(PartOperationView { change, is_required }))
         })?;
-        Some(part)
+        Some(self)
     }
 
     /// Returns whether an abort stores a request record; see [`LifetimeOperation::ValidateRead`].

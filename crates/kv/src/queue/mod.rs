@@ -175,22 +175,20 @@ impl QueueEntry {
 
     /// Returns the attempt, if this is a part that votes.
     pub(crate) fn find_voting_attempt(&self) -> Option<Attempt> {
-        let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
-        part.find_voting_attempt()
+        PartView::decode_queued_header(&self.payload)?.0.find_voting_attempt()
     }
 
     /// Returns the part, if it votes and the store had no record of its request ID.
     #[inline]
     fn find_fresh_part(&self) -> Option<PartView<'_>> {
         let [QueuedId { state: IdState::Fresh, .. }] = self.ids[..] else { return None };
-        let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
-        part.attempt.is_some().then_some(part)
+        let (header, operations) = PartView::decode_queued_header(&self.payload)?;
+        header.attempt.and_then(|_| header.read_operations(operations))
     }
 
     /// Returns the keys of the other parts, if this is a part.
     pub(crate) fn find_encoded_keys(&self) -> Option<EncodedKeys<'_>> {
-        let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
-        Some(part.other_keys)
+        Some(PartView::decode_queued_header(&self.payload)?.0.other_keys)
     }
 
     /// Returns the header, if this is a part with an attempt.
@@ -200,8 +198,7 @@ impl QueueEntry {
 
     /// Like [`Self::find_part_header`], without a copy of the keys.
     pub fn borrow_part_header(&self) -> Option<PartHeader<EncodedKeys<'_>>> {
-        let PayloadView::Part(part) = PayloadView::decode(&self.payload)? else { return None };
-        PartHeader::from_part(&part)
+        PartHeader::from_part(&PartView::decode_queued_header(&self.payload)?.0)
     }
 }
 
@@ -363,12 +360,15 @@ impl KeyQueue {
         &mut self,
         visit: impl FnMut(EntryNumber, &QueueEntry, &EntryEvaluation),
     ) -> DrainedEntries {
-        self.drain_into(&mut { visit })
+        let drained = self.drain_into(&mut { visit });
+        self.state = drained.state.clone();
+        drained
     }
 
-    /// Like [`Self::drain_entries`].
+    /// Like [`Self::drain_entries`], but it moves `state` to the result. The first clone of a value would allocate.
     pub(crate) fn drain_into(&mut self, visitor: &mut impl DrainVisitor) -> DrainedEntries {
-        let (mut state, mut summaries) = (KeyState::from(&self.state), SmallVec::new());
+        let state = std::mem::replace(&mut self.state, ReadResult::new(None, 0));
+        let (mut state, mut summaries) = (KeyState::from(state), SmallVec::new());
         let mut evaluator = QueueEvaluator::from_position(None, None);
         let shared_hashes = self.find_shared_id_hashes();
         let shares_id = |entry: &QueueEntry| {
@@ -403,13 +403,12 @@ impl KeyQueue {
                 evaluator.record_id_uses(&evaluation);
             }
         }
-        self.state = state.into();
         self.entries.drain(..summaries.len());
         for (_, entry) in self.entries.iter_mut().filter(|(_, entry)| shares_id(entry)) {
             // The request record of a drained entry can expire before the next drain.
             entry.adopt_stored_results(|id| evaluator.find_stored_result(id));
         }
-        DrainedEntries { summaries, state: self.state.clone() }
+        DrainedEntries { summaries, state: state.into() }
     }
 
     /// Returns the hashes of the request IDs that occur more than once. Only their uses can affect another entry.

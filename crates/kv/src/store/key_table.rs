@@ -105,8 +105,14 @@ impl KeyTable {
         attempt: Attempt,
         horizon_s: u32,
     ) {
-        let KeyRecord { version, value, lifetime, .. } = self.get_state(position);
-        let value = value.map(Scratch::from_slice);
+        let KeyRecord { version, value, lifetime, timestamp, .. } = self.get_state(position);
+        if value.is_some()
+            && timestamp.is_some()
+            && let Some(bytes) = self.map.find_value_mut(position)
+        {
+            return KeyRecord::overwrite_timestamp(bytes, horizon_s, &attempt.encode());
+        }
+        let value = self.get_state(position).value.map(Scratch::from_slice);
         let record = KeyRecord::new(horizon_s, version, value.as_deref());
         self.put(
             position,

@@ -147,8 +147,11 @@ impl Store {
 
     /// Returns the value and version of `key`.
     pub fn get(&self, key: &[u8]) -> ReadResult {
-        let map = self.keys.get_map();
-        let Some((entry, page)) = map.get_entry(map.find_position(key)) else {
+        self.get_by_position(self.keys.get_map().find_position(key))
+    }
+
+    fn get_by_position(&self, position: crate::packed_map::Position) -> ReadResult {
+        let Some((entry, page)) = self.keys.get_map().get_entry(position) else {
             return ReadResult::new(None, self.get_version_floor());
         };
         let (KeyRecord { value, version, lifetime, .. }, page) =

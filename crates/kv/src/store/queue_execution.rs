@@ -149,7 +149,8 @@ impl Store {
             }
             _ => usize::MAX,
         };
-        let check_id = |(index, (id, is_resolve))| {
+        let mut ids = SmallVec::new();
+        for (index, &(id, is_resolve)) in payload.list_recorded_ids().iter().enumerate() {
             let time = payload.get_id_time(index, time);
             let slot = self.requests.find_slot_in_any_case(id, key);
             let state = match self.check_request_id(&slot, id, key, is_resolve, time) {
@@ -159,9 +160,9 @@ impl Store {
                 IdCheck::Stored => IdState::Stored(self.get_stored_result(&slot).into()),
                 IdCheck::Expired => IdState::Expired,
             };
-            QueuedId { id: id.copy_in_lowercase(), time, state }
-        };
-        payload.list_recorded_ids().into_iter().enumerate().map(check_id).collect()
+            ids.push(QueuedId { id: id.copy_in_lowercase(), time, state });
+        }
+        ids
     }
 
     /// Writes the key record and the request records of `entry`. A delta since `horizon_s` has them all.
@@ -173,15 +174,14 @@ impl Store {
         horizon_s: u32,
         sink: &mut dyn ApplySink,
     ) {
-        self.store_state(key, evaluation.changes.last(), horizon_s);
+        if let Some(state) = evaluation.changes.last() {
+            self.store_state(self.keys.get_map().find_position(key), key, state, horizon_s);
+        }
         self.store_records(key, entry, evaluation, horizon_s, sink);
     }
 
-    fn store_state(&mut self, key: &[u8], state: Option<&ReadResult>, horizon_s: u32) {
-        if let Some(state) = state {
-            let record = KeyRecord { stamp_s: horizon_s, ..state.into() };
-            self.keys.put(self.keys.get_map().find_position(key), key, record);
-        }
+    fn store_state(&mut self, position: Position, key: &[u8], state: &ReadResult, horizon_s: u32) {
+        self.keys.put(position, key, KeyRecord { stamp_s: horizon_s, ..state.into() });
     }
 
     /// Reports the changes of `entry`, and writes its request records.
@@ -242,13 +242,17 @@ impl Store {
             // A drain changes the other tables while it reads the queue.
             let mut queues = std::mem::take(&mut self.queues);
             queues.update_values(key, |entries| {
-                let mut queue = KeyQueue { state: self.get(key), entries: std::mem::take(entries) };
+                let position = self.keys.get_map().find_position(key);
+                let mut queue = KeyQueue {
+                    state: self.get_by_position(position),
+                    entries: std::mem::take(entries),
+                };
                 let logged = queue.set_logged_outcomes(&settle.outcomes);
                 if !logged.is_empty() {
                     sink.push_queue_event(key, QueueEvent::OutcomesLogged(logged));
                 }
                 if settle.drains {
-                    self.drain_queue(key, &mut queue, &forgotten, horizon_s, sink);
+                    self.drain_queue((position, key), &mut queue, &forgotten, horizon_s, sink);
                 }
                 *entries = queue.entries;
             });
@@ -263,7 +267,7 @@ impl Store {
     /// key that logs an outcome last needs no second `Settle`.
     fn drain_queue(
         &mut self,
-        key: &[u8],
+        (position, key): (Position, &[u8]),
         queue: &mut KeyQueue,
         forgotten: &[Attempt],
         horizon_s: u32,
@@ -272,8 +276,10 @@ impl Store {
         let mut drain =
             StoreDrain { store: self, key, forgotten, horizon_s, sink, has_changed: false };
         let mut drained = queue.drain_into(&mut drain);
-        let state = Some(&drained.state).filter(|_| drain.has_changed);
-        self.store_state(key, state, horizon_s);
+        // The drain has written no key record, so `position` is still valid.
+        if drain.has_changed {
+            self.store_state(position, key, &drained.state, horizon_s);
+        }
         // The event waits for a sync, and the view then keeps its value.
         if drained.state.value.as_ref().is_some_and(|value| value.len() > MAX_COPIED_VALUE_SIZE) {
             drained.state.value = self.get(key).value;
