@@ -413,7 +413,11 @@ impl Views {
         ) {
             let part_index = part.index;
             let notice = PartNotice::from_vote(attempt, part_index, vote);
-            parts.context.transaction_buffers.push_notice(&part.targets, notice);
+            // All views of this node share the attempt's state.
+            let own_id = parts.context.get_own_id();
+            for other_nodes in part.targets.split(|&node| node == own_id) {
+                parts.context.transaction_buffers.push_notice(other_nodes, notice);
+            }
             self.update_attempt(attempt, |state| state.record_vote(part_index, vote));
         }
     }
