@@ -1,13 +1,11 @@
 //! The memory allocator, and its one option that differs from the default.
 
-mod thread_cache;
-
 use std::ffi::c_long;
 
 use libmimalloc_sys::{mi_option_set, mi_option_t};
 
 #[global_allocator]
-static ALLOCATOR: thread_cache::CachingAllocator = thread_cache::CachingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay` of `mimalloc.h`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
