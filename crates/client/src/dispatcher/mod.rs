@@ -14,6 +14,7 @@ mod send_window;
 mod silence_monitor;
 #[cfg(test)]
 mod tests;
+mod transaction_hedges;
 
 use std::{
     sync::{
@@ -36,6 +37,7 @@ use self::{
     pending::{MAX_PENDING_COUNT, Pending, PendingTable},
     retry_budget::RetryBudget,
     router::Router,
+    transaction_hedges::TransactionHedges,
 };
 use crate::{
     AdminClient, ClientOptions, CompletionSink, Error, Refusal, RefusalReason, Reply, Request,
@@ -96,6 +98,7 @@ pub(crate) struct Dispatcher {
     limits: BatchLimits,
     pending: PendingTable,
     retry_budget: RetryBudget,
+    transaction_hedges: TransactionHedges,
     overload_period: OverloadPeriod,
     in_flight_count: Arc<AtomicUsize>,
     event_sender: mpsc::Sender<Event>,
@@ -169,6 +172,7 @@ impl Dispatcher {
             limits,
             pending: PendingTable::new(now),
             retry_budget: RetryBudget::default(),
+            transaction_hedges: TransactionHedges::default(),
             overload_period: OverloadPeriod::default(),
             in_flight_count,
             event_sender,
@@ -329,8 +333,11 @@ impl Dispatcher {
                 }),
             };
             let is_hedge = pending.iter_outstanding_connections().next().is_some();
+            let is_transaction = pending.has_several_keys();
             let index = self.choose_connection(tag);
-            if is_hedge && (index.is_none() || (is_slow && is_large) || !self.take_retry()) {
+            if is_hedge
+                && (index.is_none() || (is_slow && is_large) || !self.take_hedge(is_transaction))
+            {
                 // The hedges of a failover return their cost within a round trip.
                 let delay =
                     if is_slow { hedge_delay } else { hedge_delay / QUEUE_DELAYS_PER_HEDGE_DELAY };
@@ -364,6 +371,18 @@ impl Dispatcher {
                 self.queue_attempt(tag, Some(next));
             }
         }
+    }
+
+    /// Like [`Self::take_retry`], for a hedge. `is_transaction` if its request has several keys.
+    fn take_hedge(&mut self, is_transaction: bool) -> bool {
+        if !is_transaction {
+            return self.take_retry();
+        }
+        let is_allowed = self.transaction_hedges.permits_hedge(self.now) && self.take_retry();
+        if is_allowed {
+            self.transaction_hedges.record_hedge();
+        }
+        is_allowed
     }
 
     /// Returns whether one more attempt may add to an overload.
@@ -426,6 +445,9 @@ impl Dispatcher {
         let first = pending.iter_outstanding_connections().next();
         if first.is_some_and(|first| self.router.connections[first].is_suspected()) {
             self.retry_budget.refund_retry();
+        }
+        if first.is_some_and(|first| first != index) && pending.has_several_keys() {
+            self.transaction_hedges.record_win(self.now);
         }
         match pending.request.matches_reply(&reply) {
             true => self.finish(tag, Ok(reply)),

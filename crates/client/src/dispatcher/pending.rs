@@ -81,6 +81,16 @@ impl Pending {
         self.request.get_key((self.tag >> INDEX_BITS) as usize)
     }
 
+    /// Returns whether the node runs the request as a transaction on several keys.
+    pub(super) fn has_several_keys(&self) -> bool {
+        match &self.request {
+            Request::Transaction(transaction) => {
+                transaction.operations.windows(2).any(|pair| pair[0].key != pair[1].key)
+            }
+            request => matches!(request, Request::Hold(_)),
+        }
+    }
+
     pub(super) fn iter_outstanding_connections(&self) -> impl Iterator<Item = ConnectionIndex> {
         self.attempts
             .iter()

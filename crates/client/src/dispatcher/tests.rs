@@ -281,6 +281,25 @@ fn each_hedge_costs_budget_and_one_that_replaces_a_silent_node_returns_it() {
 }
 
 #[test]
+fn transactions_are_hedged_only_as_far_as_their_hedges_win() {
+    use transaction_hedges::{HEDGES_PER_WIN, MIN_HEDGE_COUNT};
+    let mut harness = Harness::new();
+    let operations = ["a", "b"].map(|key| epochkv_kv::TransactionOperation {
+        key: key.into(),
+        operation: Operation::Add { delta: 1, min: None, max: None, if_present: false },
+        is_required: true,
+    });
+    let (request_id, operations) = (Bytes::new(), operations.into());
+    let transaction = epochkv_kv::Transaction { request_id, operations, returns_values: false };
+    (0..1_000).for_each(|_| harness.submit(Request::Transaction(transaction.clone())));
+    assert_eq!(harness.advance_time(SECOND / 100).len(), 1_000);
+    let hedges = harness.advance_time(SECOND);
+    assert_eq!(hedges.len(), MIN_HEDGE_COUNT as usize);
+    harness.respond(&hedges[0], RESULT);
+    assert_eq!(harness.advance_time(SECOND / 2).len(), HEDGES_PER_WIN as usize);
+}
+
+#[test]
 fn exhausted_retry_budget_makes_an_unknown_answer_final() {
     let mut harness = Harness::new();
     exhaust_retry_budget(&mut harness);
