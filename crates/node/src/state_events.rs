@@ -136,6 +136,10 @@ impl StateEvents {
         self.watched_changes.append_changes(later.watched_changes);
     }
 
+    pub fn get_queue_event_count(&self) -> u64 {
+        self.queue_event_count
+    }
+
     /// Iterates over the event counters that are not 0, by name.
     pub fn iter_counters(&self) -> impl Iterator<Item = (&'static str, u64)> {
         [("key_change", self.change_count), ("queue_event", self.queue_event_count)]

@@ -17,6 +17,8 @@ pub struct CpuCosts {
     pub input_us: u64,
     /// For each KiB of a frame, in addition.
     pub frame_kib_us: u64,
+    /// For each change of a key's queue. Unlike a cost per KiB, it leaves closings and state transfers cheap.
+    pub queue_event_us: u64,
     /// The factor of [`crate::NodeFault::SlowCpu`].
     pub slowdown_factor: u64,
 }
@@ -39,6 +41,7 @@ impl Scenario {
             request_us: input_us * random.draw_log_uniform(1..=50),
             input_us,
             frame_kib_us: input_us / 5,
+            queue_event_us: 0,
             slowdown_factor: random.draw_log_uniform(500..=20_000) / input_us,
         };
         Self { cpu_costs, ..self }
@@ -57,6 +60,8 @@ pub(crate) struct InputQueue {
     cost_us: u64,
     /// The measurements since the last flush.
     cycle: Cycle,
+    /// The node's count of queue events at the last flush.
+    queue_event_count: u64,
 }
 
 impl InputQueue {
@@ -104,6 +109,16 @@ impl InputQueue {
     /// Returns the inputs of the running step and their CPU time, once that step has ended.
     pub fn finish_step(&mut self, now_us: u64) -> Option<(Vec<Input>, u64)> {
         Some((self.taken.take_if(|_| now_us >= self.busy_until_us)?, self.cost_us))
+    }
+
+    /// Keeps the process busy for the queue events since the last call, which have raised the node's `total_count`.
+    /// Returns their CPU time.
+    pub fn charge_queue_events(&mut self, total_count: u64, costs: CpuCosts, now_us: u64) -> u64 {
+        let count = total_count - std::mem::replace(&mut self.queue_event_count, total_count);
+        let cost_us = count * costs.queue_event_us;
+        self.busy_until_us = self.busy_until_us.max(now_us + cost_us);
+        self.cycle.processing_us += cost_us;
+        cost_us
     }
 
     /// Returns the measurements of the steps up to a flush at the machine's time `ended_at_us`.

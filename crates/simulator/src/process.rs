@@ -220,6 +220,12 @@ impl Simulation {
         let mut outputs = process.node.flush();
         outputs.batch = outputs.batch.or(batch);
         process.node.record_cycle(process.inputs.take_cycle(time.monotonic_us));
+        let event_count = process.node.get_queue_event_count();
+        process.node.add_processor_time(process.inputs.charge_queue_events(
+            event_count,
+            costs,
+            now_us,
+        ));
         self.trace_changes(index);
         self.schedule_next_step(index);
         self.handle_outputs(index, outputs)

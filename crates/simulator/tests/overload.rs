@@ -15,6 +15,7 @@ fn run_load(operation_interval_us: u64, script: Vec<(u64, Action)>) -> Counters 
             request_us: 200,
             input_us: 20,
             frame_kib_us: 100,
+            queue_event_us: 0,
             slowdown_factor: 4,
         },
         key_count: 2_000,

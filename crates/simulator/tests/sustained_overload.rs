@@ -60,6 +60,7 @@ impl Trial {
                 request_us: 200,
                 input_us: 20,
                 frame_kib_us: self.frame_kib_us,
+                queue_event_us: 0,
                 slowdown_factor: 4,
             },
             operation_interval_us: u64::from(u32::MAX),

@@ -42,6 +42,11 @@ impl<C: Copy + Eq + Hash, T> FairQueue<C, T> {
         self.turns.len()
     }
 
+    /// Iterates over the clients that have an item, each with its first one.
+    pub fn iter_first_items(&self) -> impl Iterator<Item = (C, &T)> {
+        self.queues.iter().filter_map(|(&client, queue)| Some((client, queue.front()?)))
+    }
+
     /// Adds `item` behind the other items of `client`.
     pub fn push_back(&mut self, client: C, item: T) {
         self.add_to_queue(client).push_back(item);

@@ -53,7 +53,7 @@ impl QueueLimit {
         }
     }
 
-    pub fn is_overloaded(&self, now_us: u64) -> bool {
+    fn is_overloaded(&self, now_us: u64) -> bool {
         now_us < self.overloaded_until_us
     }
 

@@ -20,7 +20,7 @@ const MAX_HARMLESS_DELAY_MS: f64 = 100.0;
 const RELEASE_FACTOR: f64 = 4.0;
 
 /// Returns the share of [`TARGET_DELAY_MS`] that `delay_ms` leaves. It is negative under overload.
-pub(super) fn compute_headroom(delay_ms: u16) -> f64 {
+fn compute_headroom(delay_ms: u16) -> f64 {
     1.0 - f64::from(delay_ms) / f64::from(TARGET_DELAY_MS)
 }
 
@@ -40,16 +40,11 @@ impl Window {
         self.peak_count = self.peak_count.max(count);
     }
 
-    /// Runs at each tick, for the requests of a node.
+    /// Runs at each tick.
     pub fn adapt_limit(&mut self, delay_ms: u16) {
-        self.adapt_limit_above(MIN_LIMIT, delay_ms, false);
-    }
-
-    /// Runs at each tick, with `base_limit` in place of [`MIN_LIMIT`]. The limit does not end while it `has_backlog`.
-    pub fn adapt_limit_above(&mut self, base_limit: f64, delay_ms: u16, has_backlog: bool) {
         let peak_count = std::mem::take(&mut self.peak_count) as f64;
         let headroom = compute_headroom(delay_ms);
-        let min_limit = base_limit * (MAX_HARMLESS_DELAY_MS / f64::from(delay_ms)).min(1.0);
+        let min_limit = MIN_LIMIT * (MAX_HARMLESS_DELAY_MS / f64::from(delay_ms)).min(1.0);
         let limit = if headroom < 0.0 {
             // A limit that the load does not reach would take many ticks to have an effect.
             let limit = self.limit.unwrap_or(f64::MAX).min(peak_count / MIN_FACTOR);
@@ -57,10 +52,8 @@ impl Window {
         } else {
             let factor = 1.0 + GAIN * headroom + IDLE_GAIN * headroom.powi(8);
             let limit = self.limit.map(|limit| limit * factor);
-            let max_limit = RELEASE_FACTOR * peak_count.max(base_limit);
-            limit
-                .filter(|&limit| has_backlog || limit < max_limit)
-                .map(|limit| limit.min(max_limit))
+            let max_limit = RELEASE_FACTOR * peak_count.max(MIN_LIMIT);
+            limit.filter(|&limit| limit < max_limit)
         };
         self.limit = limit.map(|limit| limit.max(min_limit));
     }

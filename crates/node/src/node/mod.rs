@@ -218,6 +218,11 @@ impl Node {
         self.requests.record_cycle(cycle, &mut self.context);
     }
 
+    /// Returns the counter `queue_event`, which measures the work of transactions at this node's replicas.
+    pub fn get_queue_event_count(&self) -> u64 {
+        self.context.events.get_state_events().get_queue_event_count()
+    }
+
     /// Adds CPU time that the node's thread has used, which tells a busy node from one that does not get to run.
     pub fn add_processor_time(&mut self, duration_us: u64) {
         self.failure_detector.add_processor_time(duration_us);

@@ -58,18 +58,25 @@ fn send_holds() -> Script {
     capacity.into_iter().chain((0..HOLD_COUNT).map(send_hold)).collect()
 }
 
-fn run_load(parts: &[Script]) -> RunReport {
-    let scenario = Scenario {
+fn create_load_scenario(parts: &[Script]) -> Scenario {
+    let mut scenario = Scenario {
         cpu_costs: CpuCosts {
             request_us: 20,
             input_us: 5,
             frame_kib_us: 1_500,
+            queue_event_us: 0,
             slowdown_factor: 1,
         },
         has_follow_up_reads: false,
         ..create_idle_scenario(PinnedProtocol::Timestamp, parts)
     };
-    run_passing_scenario(scenario.with_delmora_regions(2))
+    // A split by load would move keys to the origins, and so change the capacity.
+    scenario.settings.policy.split_writes_per_s = 0;
+    scenario
+}
+
+fn run_load(parts: &[Script]) -> RunReport {
+    run_passing_scenario(create_load_scenario(parts).with_delmora_regions(2))
 }
 
 /// Returns the sorted latencies of the requests of `times_ms` that have a result.
@@ -165,25 +172,29 @@ fn assert_all_have_results(report: &RunReport, bookings: &Script) {
     assert_eq!(failure_count, 0, "bookings have failed");
 }
 
-/// An expected failure: the origins take a short stall for overload.
+/// The cost is per queue event, because that per KiB would make the recovery a hundred times as costly as on processes.
+/// No client retries here, so the nodes' timeout stands for the client's.
 #[test]
-#[should_panic(expected = "bookings have failed")]
-fn bookings_wait_for_a_majority_that_is_cut_off_briefly() {
-    let bookings = send_bookings(LOAD_START_MS..10_000, CAPACITY_PER_S * 30 / 100);
-    let cut = inject_fault(6_000, &[6, 7, 8], NodeFault::Isolation, 1_400);
-    assert_all_have_results(&run_load(&[bookings.clone(), cut]), &bookings);
+fn bookings_at_seven_tenths_of_the_capacity_wait_for_a_majority_that_is_cut_off_briefly() {
+    let bookings = send_bookings(LOAD_START_MS..10_000, CAPACITY_PER_S * 7 / 10);
+    let cut = inject_fault(5_000, &[1, 2, 3], NodeFault::Isolation, 1_400);
+    let mut scenario = create_load_scenario(&[bookings.clone(), cut]).with_delmora_regions(1);
+    scenario.cpu_costs = CpuCosts { frame_kib_us: 50, queue_event_us: 60, ..scenario.cpu_costs };
+    scenario.settings.request_timeout_ms = 6_000;
+    scenario.duration_us += 3_000_000;
+    assert_all_have_results(&run_passing_scenario(scenario), &bookings);
 }
 
-/// An expected failure: the origins' windows open too slowly.
 #[test]
-#[should_panic(expected = "bookings have failed")]
 fn sudden_rise_to_nine_tenths_of_the_capacity_is_not_refused() {
     let bookings = [
         send_bookings(LOAD_START_MS..5_000, CAPACITY_PER_S / 10),
         send_bookings(5_000..8_000, CAPACITY_PER_S * 9 / 10),
     ]
     .concat();
-    assert_all_have_results(&run_load(std::slice::from_ref(&bookings)), &bookings);
+    let mut scenario = create_load_scenario(std::slice::from_ref(&bookings));
+    scenario.duration_us += 2_000_000;
+    assert_all_have_results(&run_passing_scenario(scenario.with_delmora_regions(2)), &bookings);
 }
 
 /// Dependency order ignores the stamps of attempts, so keys reject the parts of different lanes.

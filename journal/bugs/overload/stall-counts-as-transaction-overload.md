@@ -1,0 +1,19 @@
+# Origins took a short stall for overload
+
+Found by the large switch with transactions, and traced by an independent test at scale, by a model.
+
+**Symptom.** A majority was cut off for 1.4 s under 3,000 bookings per second. 8 to 38% of the bookings of 15 s failed, and no single write did.
+
+**Cause.** The backlog of the stall counted as lasting overload, so the first long cycle of the recovery cut the permitted wait to 100 ms and refused all of it. That one report
+then closed the window for ten ticks, and the stall's latency slowed the pace. The Rust client meanwhile hedged each waiting transaction up to three times.
+
+**Fix.** Only results change a window. The permitted wait shrinks only while the backlog is served at the capacity. The client hedges transactions as far as its hedges win.
+[Transactions after a stall](../../transaction-stalls.md) has the measurements.
+
+**Cost.** A transaction can wait for 3.5 s before its refusal, instead of 2 s. Overload takes about a second longer to reach its short wait.
+
+## Record
+
+- Class: B
+- State: Fixed after 0.4.0
+- Test: `bookings_at_seven_tenths_of_the_capacity_wait_for_a_majority_that_is_cut_off_briefly`, `transactions_are_hedged_only_as_far_as_their_hedges_win`
