@@ -100,6 +100,20 @@ fn parts_behind_an_undecided_one_vote_while_the_bounds_decide() {
 }
 
 #[test]
+fn addition_that_fails_at_both_ends_of_the_bounds_does_not_vote_early() {
+    let mut store = Store::new(0);
+    apply_operation(&mut store, "initial", create_put(6, Condition::Always));
+    // The counter is then from 0 to 12, and the last addition succeeds only on 6.
+    let narrow = Operation::Add { delta: 1, min: Some(7), max: Some(7), if_present: false };
+    for (stamp, operation) in (1..).zip([create_add(-6), create_add(6), narrow]) {
+        apply_part(&mut store, stamp, operation);
+    }
+    let queue = store.copy_queue(b"a");
+    let votes = evaluate_queue(&queue, |_| AttemptKnowledge::Undecided).map(|item| item.vote);
+    assert_eq!(Vec::from_iter(votes), [Some(Vote::Yes), Some(Vote::Yes), None]);
+}
+
+#[test]
 fn part_raises_the_version_once_and_its_bounded_results_survive_a_restore() {
     let (mut store, value) = (Store::new(0), Bytes::from(vec![7; MAX_VALUE_SIZE]));
     apply_operation(
