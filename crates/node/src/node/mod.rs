@@ -509,7 +509,6 @@ impl Node {
         self.ranges
             .visit_scheduled(|range| range.run(context, |replica, host| replica.poll_early(host)));
         self.executor.start_executions(&mut self.ranges, &mut self.requests, context);
-        self.ranges.reset_prefetches();
         let outputs = context.outbox.take_outputs();
         self.finish_outputs(outputs)
     }

@@ -80,7 +80,7 @@ pub(crate) struct RangeTable {
     visits: VisitSchedule,
     /// The ranges that were handed out for a change since [`Self::refresh_totals`].
     changed: Vec<RangeId>,
-    /// A bit for each range that was prefetched since [`Self::reset_prefetches`]. Ranges may share a bit.
+    /// A bit for each range that was prefetched since [`Self::refresh_totals`]. Ranges may share a bit.
     prefetched: [u64; PREFETCH_WORD_COUNT],
     totals: RangeTotals,
     /// The earliest deadline of a key in each replica that has one, as of [`Self::refresh_totals`].
@@ -151,11 +151,6 @@ impl RangeTable {
             *word |= bit;
             self.find(id).into_iter().for_each(prefetch_whole);
         }
-    }
-
-    /// Lets [`Self::prefetch_range`] load each range again. The ranges leave the cache during the node's pause.
-    pub fn reset_prefetches(&mut self) {
-        self.prefetched.fill(0);
     }
 
     pub fn find_mut(&mut self, id: RangeId) -> Option<&mut Range> {
@@ -313,7 +308,7 @@ impl RangeTable {
 
     /// Runs at each flush: counts the changed ranges again, and makes those with new requests on any member urgent.
     pub fn refresh_totals(&mut self) {
-        self.reset_prefetches();
+        self.prefetched.fill(0);
         for id in self.changed.drain(..) {
             let Some(range) = self.ranges.get_mut(&id) else { continue };
             let first_deadline_ms = range.data.durable.state.find_first_deadline_ms();
