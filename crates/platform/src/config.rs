@@ -241,7 +241,7 @@ pub enum LogFormat {
 pub struct RuntimeSettings {
     /// The longest time between a busy node's cycles, each of which syncs its log and sends one frame per peer. A write
     /// waits about 1.5 intervals in all, and a lower value costs CPU time. An almost idle node does not wait. Above 6,000
-    /// and above half of this value, the interval grows only while the cycles take over a fifth of the time, and only with
+    /// and above half of this value, the interval grows only while the cycles take over an eighth of the time, and only with
     /// quorum reads. It is at most a sixteenth of the round trip to the node's farthest replica, down to 1,000.
     pub flush_interval_us: u64,
     /// The kernel buffer of each peer socket: at least the bandwidth times the round-trip time. 0 leaves it to the

@@ -25,8 +25,9 @@ const MAX_NEAR_ROUND_TRIP_US: u64 = 4 * MIN_INTERVAL_US;
 /// The interval of a lightly loaded node whose peers are far, unless half of the flush interval is longer. A longer one
 /// would delay its writes, and save CPU time of which it has enough.
 const BASE_INTERVAL_US: u64 = 6_000;
-/// The interval grows until it is this multiple of the mean processing time of a cycle.
-const INTERVAL_PER_PROCESSING_TIME: u64 = 5;
+/// The interval grows to each of these multiples of a cycle's mean processing time, but only up to its percentage of the
+/// flush interval. Each further millisecond saves less CPU time and costs the same latency, so it needs a higher load.
+const GROWTH_FACTORS_AND_PERCENTS: [(u64, u64); 2] = [(8, 75), (4, 100)];
 /// The count of cycles over which the processing time is averaged.
 const MEAN_CYCLE_COUNT: u64 = 16;
 
@@ -107,9 +108,12 @@ impl Schedule {
         let max_interval_us = (self.round_trip_us / INTERVALS_PER_ROUND_TRIP)
             .max(MIN_INTERVAL_US)
             .min(self.flush_interval_us);
-        self.cycles.interval_us = (self.mean_processing_us * INTERVAL_PER_PROCESSING_TIME)
-            .max(BASE_INTERVAL_US.max(self.flush_interval_us / 2))
-            .min(max_interval_us);
+        let base_interval_us = BASE_INTERVAL_US.max(self.flush_interval_us / 2);
+        let grown_intervals_us = GROWTH_FACTORS_AND_PERCENTS.map(|(factor, percent)| {
+            (self.mean_processing_us * factor).min(self.flush_interval_us * percent / 100)
+        });
+        self.cycles.interval_us =
+            grown_intervals_us.into_iter().fold(base_interval_us, u64::max).min(max_interval_us);
         self.passes.interval_us = self.cycles.interval_us / PASSES_PER_INTERVAL;
     }
 
@@ -263,8 +267,9 @@ mod tests {
             schedule.set_round_trip(round_trip_us);
             find_interval_after_us(schedule, &[processing_us; 200]).div_ceil(1_000)
         };
-        let intervals_ms = [0, 500, 1_800, 9_000].map(|us| find_interval_ms(12_000, 338_000, us));
-        assert_eq!(intervals_ms, [6, 6, 9, 12]);
+        let intervals_ms = [0, 500, 1_000, 1_500, 2_200, 2_700, 9_000]
+            .map(|us| find_interval_ms(12_000, 338_000, us));
+        assert_eq!(intervals_ms, [6, 6, 8, 9, 9, 11, 12]);
         let intervals_ms = [200, 48_000, 160_000].map(|us| find_interval_ms(12_000, us, 9_000));
         assert_eq!(intervals_ms, [1, 3, 10]);
         let intervals_ms = [2_000, 8_000, 20_000].map(|us| find_interval_ms(us, 338_000, 0));
@@ -274,7 +279,7 @@ mod tests {
     #[test]
     fn interval_returns_to_its_base_after_a_load_or_a_pause() {
         let after_load = [[9_000; 100], [500; 100]].concat();
-        let after_pause = [&[500; 100][..], &[3_000_000, 500]].concat();
+        let after_pause = [&[500; 100][..], &[3_000_000], &[500; 20]].concat();
         for times_us in [after_load, after_pause] {
             assert_eq!(find_interval_after_us(Schedule::new(12_000), &times_us), BASE_INTERVAL_US);
         }
