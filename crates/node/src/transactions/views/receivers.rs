@@ -24,6 +24,9 @@ pub(super) type Senders = SmallVec<[NodeId; MAX_MEMBERS]>;
 pub(super) struct Receivers {
     decisions: FxHashMap<Senders, FxHashMap<NodeId, bool>>,
     decided_at_us: u64,
+    /// They have stopped voting, and so have no views. Votes would only take their scarce CPU time. One that a majority
+    /// still needs asks for those that it lacks.
+    slow_peers: NodeList,
 }
 
 pub(super) fn list_senders(range: &Range, context: &NodeContext) -> Senders {
@@ -54,7 +57,11 @@ pub(super) fn find_members<'a>(
 }
 
 impl Receivers {
-    pub fn handle_tick(&mut self, now_us: u64) {
+    pub fn handle_tick(&mut self, context: &NodeContext) {
+        let slow_peers =
+            context.links.iter_peers().filter(|(_, peer)| peer.get_assessment().is_slow);
+        self.slow_peers = slow_peers.map(|(node, _)| node).collect();
+        let now_us = context.get_time_us();
         if now_us > self.decided_at_us + DECISION_LIFETIME_US {
             (self.decisions, self.decided_at_us) = (FxHashMap::default(), now_us);
         }
@@ -84,10 +91,11 @@ impl Receivers {
         targets: &'a mut NodeList,
         NodeParts { ranges, context, .. }: &'a NodeParts,
     ) -> impl FnMut(&[u8]) {
+        let slow_peers = NodeList::from_slice(&self.slow_peers);
         let mut is_receiver = self.create_filter(senders, context);
         move |key| {
             for &node in find_members(key, ranges, context) {
-                if is_receiver(node) && !targets.contains(&node) {
+                if is_receiver(node) && !targets.contains(&node) && !slow_peers.contains(&node) {
                     targets.push(node);
                 }
             }
