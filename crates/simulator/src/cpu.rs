@@ -108,7 +108,10 @@ impl InputQueue {
 
     /// Returns the inputs of the running step and their CPU time, once that step has ended.
     pub fn finish_step(&mut self, now_us: u64) -> Option<(Vec<Input>, u64)> {
-        Some((self.taken.take_if(|_| now_us >= self.busy_until_us)?, self.cost_us))
+        let inputs = self.taken.take_if(|_| now_us >= self.busy_until_us)?;
+        // A pause within the step counts, as it does on the runtime's clock.
+        self.cycle.processing_us += now_us - self.busy_until_us;
+        Some((inputs, self.cost_us))
     }
 
     /// Keeps the process busy for the queue events since the last call, which have raised the node's `total_count`.

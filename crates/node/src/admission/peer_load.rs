@@ -19,6 +19,7 @@ pub(super) struct PeerLoad {
     slow_peers: Vec<(NodeId, u64)>,
     median_delay_ms: Option<u16>,
     limiting_delay_ms: u16,
+    discounted_delay_ms: u16,
 }
 
 impl PeerLoad {
@@ -37,6 +38,12 @@ impl PeerLoad {
             delays_ms.first().is_some_and(|(node, _)| !self.dependencies.contains(node));
         let limiting = delays_ms.get(usize::from(skips_slowest));
         self.limiting_delay_ms = limiting.map_or(0, |&(_, delay_ms)| delay_ms);
+        let discount_delay = |&(_, delay_ms): &(NodeId, u16)| match self.is_slow_delay(delay_ms) {
+            true => delay_ms / SLOW_FACTOR,
+            false => delay_ms,
+        };
+        let limiting = delays_ms.iter().skip(usize::from(skips_slowest));
+        self.discounted_delay_ms = limiting.map(discount_delay).max().unwrap_or(0);
         self.dependencies.clear();
 
         delays_ms.retain(|&(_, delay_ms)| self.is_slow_delay(delay_ms));
@@ -49,6 +56,12 @@ impl PeerLoad {
     /// Returns the highest delay among the peers that this node's requests must not outrun.
     pub fn get_limiting_delay_ms(&self) -> u16 {
         self.limiting_delay_ms
+    }
+
+    /// Like [`Self::get_limiting_delay_ms`], but a slow peer counts only with the delay against which it is slow. Its
+    /// pauses do not end with less load, and it must still limit the load once it falls far behind.
+    pub fn get_discounted_delay_ms(&self) -> u16 {
+        self.discounted_delay_ms
     }
 
     /// Returns whether a node with `delay_ms` lacks CPU time that most peers have.
@@ -69,6 +82,17 @@ mod tests {
     fn record_delays(load: &mut PeerLoad, delays_ms: [u16; 4], now_us: u64) -> (u16, bool) {
         load.record_delays((1..).map(NodeId).zip(delays_ms).collect(), now_us);
         (load.get_limiting_delay_ms(), load.is_slow_peer(NodeId(1)))
+    }
+
+    #[test]
+    fn slow_peers_limit_parts_only_with_a_fraction_of_their_delay() {
+        let mut load = PeerLoad::default();
+        let delays_ms =
+            [[90, 80, 3, 2, 1], [900, 800, 3, 2, 1], [90, 80, 70, 2, 1]].map(|delays_ms| {
+                load.record_delays((1..).map(NodeId).zip(delays_ms).collect(), 0);
+                load.get_discounted_delay_ms()
+            });
+        assert_eq!(delays_ms, [20, 200, 80]);
     }
 
     #[test]

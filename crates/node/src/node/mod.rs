@@ -226,6 +226,7 @@ impl Node {
     /// Adds CPU time that the node's thread has used, which tells a busy node from one that does not get to run.
     pub fn add_processor_time(&mut self, duration_us: u64) {
         self.failure_detector.add_processor_time(duration_us);
+        self.requests.add_processor_time(duration_us);
     }
 
     /// Notes that `node` has closed its connection and refused a new one. Call it after the frames that preceded that.

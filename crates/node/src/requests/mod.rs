@@ -167,6 +167,10 @@ impl RequestRouter {
         context.links.set_processing_delay(self.admission.get_own_delay_ms());
     }
 
+    pub fn add_processor_time(&mut self, duration_us: u64) {
+        self.admission.add_processor_time(duration_us);
+    }
+
     pub fn find_configuration_leader(&self) -> Option<NodeId> {
         self.configuration_leader
     }
