@@ -34,6 +34,7 @@ impl Node {
         call_id: u64,
         request: Request,
     ) {
+        self.release_parts(false);
         let caller = Caller::Client { client, call_id, is_ordered };
         if let Some(check) = VersionCheck::from_request(&request, &self.context) {
             let Self { requests, ranges, context, .. } = self;
@@ -190,7 +191,6 @@ impl Node {
         if arrival.has_reset {
             self.handle_link_reset(sender);
         }
-        self.release_parts(false);
         if !arrival.is_in_order {
             return Ok(());
         }
@@ -460,6 +460,7 @@ impl Node {
         first_use_s: u32,
         request: Request,
     ) {
+        self.release_parts(false);
         let peer = self.context.links.find_peer(sender);
         let boot = peer.and_then(Peer::get_boot).expect("the link is established");
         self.start_request(

@@ -204,7 +204,6 @@ impl Node {
             self.context.links.discount_own_pause(elapsed_us - TICK_US, now.monotonic_us);
         }
         self.context.advance_time(elapsed_us, now.wall_ms);
-        self.release_parts(false);
     }
 
     /// Takes a reading of the time service for `reads = "bounded-clock"`. Call it after each [`Self::set_time`], and again after

@@ -37,6 +37,7 @@ mod transaction_overload;
 mod transaction_recovery;
 mod transaction_routing;
 mod transaction_rules;
+mod transaction_slow_nodes;
 mod transaction_waits;
 mod transfers;
 mod version_rise;

@@ -6,7 +6,7 @@ use epochkv_consensus::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::context::NodeContext;
-use crate::format::MAX_LEAD_US;
+use crate::format::{MAX_LEAD_US, MIN_BUSY_DELAY_MS};
 
 /// The assumed delay of a part within a region, until its proposer has reported.
 const INITIAL_DELAY_US: u32 = 9_000;
@@ -20,9 +20,6 @@ const SAMPLE_COUNT: usize = 16;
 const OUTLIER_COUNT: usize = 2;
 /// How long a report may raise the lead above the estimate. An overload must not outlast itself at a rarely used origin.
 const SAMPLE_LIFETIME_US: u64 = 2_000_000;
-
-/// From this processing delay on, a long arrival delay is no outlier but the start of a trend, and each late part adds load.
-const MIN_BUSY_DELAY_MS: u16 = 10;
 
 #[derive(Debug)]
 struct ArrivalDelays {
