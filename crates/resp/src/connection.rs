@@ -33,7 +33,7 @@ use super::output::Output;
 use super::pipeline::Pipeline;
 use super::refused_commands::{RefusedCommands, may_write};
 use super::reply::Reply;
-use super::resend_guard::{CUT_OFF, ClientLibrary, ResendGuard};
+use super::resend_guard::{CUT_OFF, ResendGuard};
 use super::scripts::{is_conflict, resolve_chain};
 use super::session::{Action, Session};
 use super::task::Task;
@@ -132,11 +132,11 @@ pub async fn serve_connection(
             }
         }
         // The last replies are not sent yet, so unread input is no further pipeline.
-        if connection.resend_guard.has_open_pipeline() && connection.has_finished_pipeline() {
+        if connection.resend_guard.has_open_pipeline() && connection.has_answered_input() {
             let unread_size;
             (reader, writer, unread_size) = get_unread_size(reader, writer)?;
             if unread_size == 0 {
-                connection.resend_guard.record_pipeline_end();
+                connection.resend_guard.record_answered_input();
             }
         }
         if connection.has_answered_input() && connection.session.has_abandoned_watch() {
@@ -413,7 +413,7 @@ impl<'a> Connection<'a> {
         };
         let version = self.session.get_version();
         self.is_closing = matches!(action, Action::Close(_));
-        if self.session.get_library().may_resend_pipelines() {
+        if self.session.resends_pipelines() {
             self.resend_guard.record_command(now, self.listener_state.context.request_timeout);
         }
         match action {
@@ -459,21 +459,10 @@ impl<'a> Connection<'a> {
 
     /// Returns whether the reply of every received command is encoded.
     fn has_answered_input(&self) -> bool {
-        self.pipeline.get_commands().get_count() == 0 && self.has_admitted_input()
-    }
-
-    fn has_admitted_input(&self) -> bool {
-        self.refused_commands.get_count() == 0
+        self.pipeline.get_commands().get_count() == 0
+            && self.refused_commands.get_count() == 0
             && self.input.is_empty()
             && !self.decoder.has_partial_command()
-    }
-
-    /// Returns whether the received commands are a whole pipeline for the [`ResendGuard`], unless the socket has more.
-    fn has_finished_pipeline(&self) -> bool {
-        match self.session.get_library() {
-            ClientLibrary::GoRedis => self.has_answered_input(),
-            _ => self.has_admitted_input(),
-        }
     }
 
     /// Returns whether the socket has taken the reply of every received command.

@@ -8,26 +8,20 @@
 //! It sends a pipeline only after all replies to the previous one. Other libraries stream commands, and have no such timeout.
 //! A pause of the network between two commands looks like the end of a pipeline, so a write also counts for the following
 //! pipelines, until both timeouts of its own have passed.
-//!
-//! A shared connection of a library that streams is never idle. So for a client that only looks like go-redis, a pipeline ends
-//! as soon as the node has admitted all its input, and only a backlog is cut off.
 
 use std::time::{Duration, Instant};
 
 /// The cause of a refusal.
-pub const CUT_OFF: &str = "go-redis would resend a pipeline that takes this long; split it, use ONCE, \
-    or name another library with CLIENT SETINFO LIB-NAME";
+pub const CUT_OFF: &str =
+    "go-redis would resend a pipeline that takes this long; split it, or use ONCE";
 
 /// What a connection's commands show about its library.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ClientLibrary {
-    /// It has sent no command.
     #[default]
     Unknown,
-    /// It has sent only commands of a handshake, in lower case.
-    LowerCaseHandshake,
-    /// It has no name, and has started in lower case. go-redis does so, but so can a library that streams its commands.
-    PossiblyGoRedis,
+    /// It has sent `hello` in lower case, and only commands of a handshake since.
+    GoRedisOrIoredis,
     GoRedis,
     RedisPy,
     Other,
@@ -43,26 +37,17 @@ impl ClientLibrary {
         }
     }
 
-    /// Notes a command's `name` as it was sent. go-redis before 9.2 has no `CLIENT SETINFO`, and before 9 no `hello`.
-    /// ioredis uses lower case too, and by default ends its handshake with `info`.
+    /// Notes a command's `name` as it was sent. go-redis 9 need not send `CLIENT SETINFO`, but always starts with `hello`.
+    /// ioredis does too, and ends its handshake with `info`.
     pub fn record_command_name(&mut self, name: &[u8]) {
-        if matches!(self, Self::Unknown | Self::LowerCaseHandshake) {
-            *self = match name {
-                b"auth" | b"client" | b"hello" | b"readonly" | b"select" => {
-                    Self::LowerCaseHandshake
-                }
-                b"info" => Self::Other,
-                _ if *self == Self::Unknown && name.iter().any(u8::is_ascii_uppercase) => {
-                    Self::Other
-                }
-                _ => Self::PossiblyGoRedis,
-            };
-        }
-    }
-
-    /// Returns whether the library may send a whole pipeline again after a timeout.
-    pub fn may_resend_pipelines(self) -> bool {
-        matches!(self, Self::GoRedis | Self::PossiblyGoRedis)
+        *self = match (*self, name) {
+            (Self::Unknown, b"hello") => Self::GoRedisOrIoredis,
+            (Self::Unknown, _) => Self::Other,
+            (Self::GoRedisOrIoredis, b"auth" | b"client" | b"readonly" | b"select") => return,
+            (Self::GoRedisOrIoredis, b"info") => Self::Other,
+            (Self::GoRedisOrIoredis, _) => Self::GoRedis,
+            _ => return,
+        };
     }
 }
 
@@ -75,8 +60,8 @@ pub struct ResendGuard {
     write_started_at: Option<Instant>,
     /// Whether the further commands of the pipeline are refused.
     is_cut_off: bool,
-    /// Whether the next command starts another pipeline.
-    has_ended: bool,
+    /// Whether all commands that have reached the socket are answered.
+    is_answered: bool,
 }
 
 impl ResendGuard {
@@ -85,7 +70,7 @@ impl ResendGuard {
         // Refusals are faster than the network, so the rest of a pipeline can follow an empty socket.
         let may_continue = self.is_cut_off
             && self.started_at.is_some_and(|start| now < start + request_timeout * 3 / 4);
-        if std::mem::take(&mut self.has_ended) && !may_continue {
+        if std::mem::take(&mut self.is_answered) && !may_continue {
             let write_started_at =
                 self.write_started_at.filter(|&start| now < start + request_timeout * 3 / 2);
             let has_write_without_id = write_started_at.is_some();
@@ -105,13 +90,13 @@ impl ResendGuard {
         self.is_cut_off |= self.find_cutoff_time(request_timeout).is_some_and(|time| time <= now);
     }
 
-    pub fn record_pipeline_end(&mut self) {
-        self.has_ended = true;
+    pub fn record_answered_input(&mut self) {
+        self.is_answered = true;
     }
 
-    /// Returns whether [`Self::record_pipeline_end`] is outstanding.
+    /// Returns whether [`Self::record_answered_input`] is outstanding.
     pub fn has_open_pipeline(&self) -> bool {
-        self.started_at.is_some() && !self.has_ended
+        self.started_at.is_some() && !self.is_answered
     }
 
     /// Returns the time at which the next command counts as having arrived, if that is not the present.
@@ -122,7 +107,7 @@ impl ResendGuard {
     /// Returns the time from which a waiting command cuts the pipeline off.
     pub fn find_cutoff_time(&self, request_timeout: Duration) -> Option<Instant> {
         let start_time =
-            self.find_arrival_time().filter(|_| !self.is_cut_off && !self.has_ended)?;
+            self.find_arrival_time().filter(|_| !self.is_cut_off && !self.is_answered)?;
         Some(start_time + request_timeout / 2)
     }
 

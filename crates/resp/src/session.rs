@@ -65,8 +65,9 @@ impl<'a> Session<'a> {
         self.client.version
     }
 
-    pub fn get_library(&self) -> ClientLibrary {
-        self.client.library
+    /// Returns whether the client's library sends a whole pipeline again after a timeout.
+    pub fn resends_pipelines(&self) -> bool {
+        self.client.library == ClientLibrary::GoRedis
     }
 
     /// Returns whether a `WATCH` of redis-py has not succeeded. After its error, that library returns the connection to its

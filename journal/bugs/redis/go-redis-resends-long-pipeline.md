@@ -18,12 +18,12 @@ A script that emulates those timeouts and resends sent `SET`s to five nodes of a
 | 1,000,000 | 4 attempts; the first key had version 3 | 1 attempt: sent in 2.6 s and read in 0.6 s, 214,602 applied, version 1 |
 
 **Without a name.** go-redis before 9.2, or with `DisableIdentity`, sends no `CLIENT SETINFO`, and before 9 no handshake at all. All versions send their commands in lower case. So does ioredis, which by default sends its name or the `info` of its ready check.
-Every other client that starts in lower case is guarded too, but its pipeline ends whenever the node has admitted all its input. A shared connection that is never idle is therefore not cut off, and only a backlog of 2 s is.
-The price is that such a client's bulk load is refused after 2 s; the error names the way out. And if a go-redis without a name is slower than the node at first, its pipeline can count from too late a time.
+An unnamed client is guarded only if it starts with `hello` in lower case, without a following `info`. go-redis 8 is therefore not guarded.
+The commit "Guard go-redis 8 against resends, and forget redis-py's failed WATCH" guarded every unnamed client that starts in lower case, and [was undone](lower-case-guard-breaks-other-clients.md).
 
 The real libraries, built from their sources, sent an `INCR` and 1,000,000 `SET`s to five nodes with wide-area delays, on six busy CPUs. ioredis had 200 concurrent callers for 7 s, without its name and its ready check. Each cell is one run.
 
-| Client | Guard by the handshake alone | With the guard for lower case |
+| Client | Guard by the handshake (current) | Guard for lower case (undone) |
 |---|---|---|
 | go-redis 9.17.0 | `INCR` once; 201,660 commands applied | Once; 257,060 |
 | go-redis 9.7.3 with `DisableIdentity` | Once; 196,193 | Once; 249,869 |
@@ -36,6 +36,7 @@ It must apply the write and answer it, or no single write would work. If the pau
 With a shorter pause, only the remaining time is left for the rest. To be safe for every pause, the node would have to refuse at once all that needs a round trip in the 3 s after any write.
 Redis 8.8 has the same result: go-redis 9.7.3 and 9.17.0 sent two commands with a pause of 3.2 s between them, and the `INCR` applied four times. Without the pause it applied once.
 `long_pipeline_of_go_redis_with_a_pause_of_1_s_is_answered_within_3_s` is the expected failure.
+Those of an unnamed client are `long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s` and `long_pipeline_of_go_redis_without_its_name_in_upper_case_is_answered_within_3_s`.
 
 These designs were rejected without being built:
 
@@ -51,5 +52,5 @@ No server can help a pipeline that takes 3 s merely to transfer.
 
 - Class: A
 - State: Partly fixed
-- Test: `long_pipeline_of_go_redis_with_a_write_without_an_id_is_answered_within_3_s`, `long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s`
-- Cost of the fix: Such a pipeline is cut off after 2 s, also with longer client timeouts, and its connection refuses commands for up to 1 s more. Each go-redis round trip has one more `ioctl`. A bulk load of any other client that has no name and starts in lower case gets those refusals too.
+- Test: `long_pipeline_of_go_redis_with_a_write_without_an_id_is_answered_within_3_s`
+- Cost of the fix: Such a pipeline is cut off after 2 s, also with longer client timeouts, and its connection refuses commands for up to 1 s more. Each go-redis round trip has one more `ioctl`.
