@@ -8,7 +8,9 @@ Found by an independent test of the clients, by a model.
 
 **Fix.** The receipt on each key says whether the script has changed any key, and both frontends report `aborted` if not. See [the design](../../script-request-records.md).
 
-A record from below cluster version 6 lacks that fact. It is `aborted` only on the script's first key, if that is unchanged and the stored reply is one of the node's refusals. It is `applied` on a key that the script has changed. On any other key the resolve is refused, because "sold out" and a change of another key leave the same record. A retry gets the reply.
+A record from below cluster version 6 lacks that fact. It is `applied` on a key that the script has changed. On any other key the resolve is refused, because "sold out" and a change of another key leave the same record. A retry gets the reply.
+
+At first, a stored error that ended like the node's refusals, in "has had no effect", gave `aborted`. An independent test of the fixes, by a model, noted that a script can return that text after it has written another key. The reply is no longer examined.
 
 ## Record
 

@@ -4,10 +4,6 @@
 use crate::transaction::PartResultWriter;
 use crate::{ReadResult, WriteResult, WriteStatus};
 
-/// The first byte of an encoded error reply.
-const ERROR_REPLY_TAG: u8 = 4;
-/// The end of each error with which release 0.4.0 has refused a script.
-const REFUSAL_SUFFIX: &[u8] = b"has had no effect";
 const UNKNOWN_EFFECT_MESSAGE: &str = "the script ran below cluster version 6 and did not change this key, \
     so its record does not show its effect; repeat it with its ID, or resolve a key that it writes";
 
@@ -67,15 +63,12 @@ impl WriteResult {
         let Some(results) = self.decode_operation_results() else { return Ok(self) };
         let mut results = &results[..];
         if let [first, .., last] = results
-            && let Some((kind, reply)) = first.find_receipt()
+            && let Some((kind, _)) = first.find_receipt()
         {
-            let is_refusal =
-                reply.first() == Some(&ERROR_REPLY_TAG) && reply.ends_with(REFUSAL_SUFFIX);
             let has_effect = match kind {
                 ReceiptKind::Changed => true,
                 ReceiptKind::Unchanged => false,
                 ReceiptKind::Chained if last.version != first.version => true,
-                ReceiptKind::Chained if is_refusal => false,
                 ReceiptKind::Chained => return Err(UNKNOWN_EFFECT_MESSAGE),
             };
             self.status = if has_effect { self.status } else { WriteStatus::ConditionFailed };

@@ -308,11 +308,9 @@ fn commit_of_version_6_gets_the_record_of_a_commit_of_version_5() {
 }
 
 #[test]
-fn resolution_of_a_record_of_version_5_omits_the_reply_and_reports_a_refusal() {
-    let check = Operation::Check { condition: Condition::Always };
+fn resolution_of_a_record_of_version_5_omits_the_reply() {
     for (receipt, last, expected_status) in [
         ("script\x02\x06secret", create_add(1), WriteStatus::Applied),
-        ("script\x04\x18secret has had no effect", check, WriteStatus::ConditionFailed),
         ("script\x04\x18secret has had no effect", create_add(1), WriteStatus::Applied),
     ] {
         let first = LifetimeOperation::StoreReceipt { call_hash: 1, receipt: receipt.into() };
@@ -324,10 +322,10 @@ fn resolution_of_a_record_of_version_5_omits_the_reply_and_reports_a_refusal() {
     }
 }
 
-/// The script may have returned "sold out", or have changed another key.
+/// The script may have changed another key. It chooses its reply, also the text of an error.
 #[test]
 fn record_of_version_5_on_an_unchanged_key_is_not_resolved_as_applied() {
-    for receipt in ["script\x02\x08sold out", "script"] {
+    for receipt in ["script\x02\x08sold out", "script", "script\x04\x18secret has had no effect"] {
         let first = LifetimeOperation::StoreReceipt { call_hash: 1, receipt: receipt.into() };
         let check = Operation::Check { condition: Condition::Always };
         let result = commit_script(&mut Store::new(0), "id", first, check).into_resolution();
