@@ -129,6 +129,7 @@ A state "at 0.3.0" has not been updated since that release;
 | Class | Bug | State |
 |---|---|---|
 | A | [A burst of deadlines expired a key early](expiry/burst-drops-measurement.md) | Fixed |
+| A | [A correction of the clocks while a node was down gave its keys a wrong time](expiry/clock-correction-during-restart.md) | Partly fixed |
 | A | [A restart after a forward step of the clocks expired all earlier keys](expiry/restart-drops-unsettled-step.md) | Fixed after 0.4.0 |
 | A | [A restored key expired early after a suspension](expiry/restored-deadline-early.md) | Fixed |
 | A | [A script deleted its key by a wrong clock](expiry/script-uses-gateway-clock.md) | Fixed after 0.4.0 |
@@ -140,6 +141,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [One region's clocks decided on deadlines](expiry/wrong-region-sets-deadlines.md) | Fixed |
 | A | [Three fast clocks of ten expired keys early](expiry/copyset-clocks-expire-keys-early.md) | Fixed |
 | A | [`GT` and `LT` compared with a deadline that a resumed machine had set early](expiry/condition-compares-early-deadline.md) | Partly fixed |
+| A | [`PTTL` in the transaction that set the deadline was too low by a suspension](expiry/transaction-reads-early-deadline.md) | Fixed for cluster version 6 |
 | A | [`PTTL` was too high](expiry/remaining-time-extends-deadline.md) | Fixed |
 | B | [A cluster's first deadline was refused while most nodes were down](expiry/first-deadline-needs-half-of-nodes.md) | Partly fixed after 0.4.0 |
 | B | [A lock from before a correction of fast clocks outlives its duration](expiry/lock-outlives-clock-correction.md) | Open |
@@ -281,6 +283,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [Four rare cases gave a script another effect than in Redis](redis/script-rare-departures.md) | Fixed |
 | A | [Other connections' waiting replies made redis-py resend a small pipeline](redis/redis-waiting-replies-exhaust-buffers.md) | Fixed |
 | A | [Small replies made a node close Redis connections that were reading](redis/redis-small-replies-evict.md) | Fixed |
+| A | [The guard for go-redis 8 cut off bulk loads, and let go-redis 9 repeat writes](redis/lower-case-guard-breaks-other-clients.md) | Fixed |
 | A | [The guards against resends refuse other libraries' commands, and miss a longer pause](redis/go-redis-guard-affects-other-libraries.md) | Partly fixed |
 | A | [The retry of an applied script got `ERR`](redis/script-retry-gets-size-error.md) | Fixed |
 | A | [With no fault, go-redis applied a long pipeline's writes up to four times](redis/go-redis-resends-long-pipeline.md) | Partly fixed |
@@ -297,7 +300,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [One `SCAN MATCH` blocked a node for seconds](redis/redis-match-blocks-node.md) | Fixed |
 | B | [The outcome of a script with many conflicts could never be learned](redis/script-chain-outlasts-timeout.md) | Fixed |
 | C | [A connection with many unknown transactions cancelled their IDs](redis/client-ids-cancelled-in-background.md) | Fixed |
-| C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Fixed |
+| C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Partly fixed |
 | C | [A script's limit of written values counted other scripts](redis/script-limit-counts-its-round.md) | Fixed |
 | C | [A script's own error `UNAVAILABLE` failed the connection's later commands](redis/script-error-fails-later-commands.md) | Fixed |
 | C | [The immediate retry of a script cancelled its own ID](redis/script-retry-cancels-itself.md) | Fixed |

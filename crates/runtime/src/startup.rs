@@ -210,6 +210,7 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
         return Err(ServerError::ForeignDataDirectory { actual, expected });
     }
     node.set_configured_cluster_id(config.cluster_id);
+    node.set_kernel_boot_id(&kernel_boot_id);
     if detect_moved_directory(config, &data_directory, &canonical_markers, &state_directories)
         .map_err(|cause| ServerError::System { action: "list the data directory", cause })?
     {

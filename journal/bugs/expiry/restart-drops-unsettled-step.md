@@ -6,9 +6,8 @@ Found by an independent test of deadlines, by a model. All clocks stepped by +36
 
 **Fix.** A member confirms an expiry only after the deadline by its earlier time. At cluster version 6, the answer to a probe also has the unsettled steps, which a node adopts if they have preceded its start. That covers its replies, and a rolling restart.
 
-Each node also logs its steps with its metadata, each with its length and the Unix times of the record and of its settling. After a restart of all nodes, a step is resumed if a majority's time has reached that of the record.
-If the clocks agree on an earlier time, the step was reverted meanwhile. Logging the earlier time itself was rejected, because every downtime would then extend the keys.
-A revert by less than the downtime is invisible, and delays the earlier keys until the step has settled. A step that no node has seen before it stopped looks like elapsed time.
+Each node also logs its steps with its metadata, each with its length and the Unix times of the record and of its settling. A restart [resumes them](clock-correction-during-restart.md).
+A step that no node has seen before it stopped looks like elapsed time.
 
 **Cost.** One byte in each answer to a probe, and one record per step.
 

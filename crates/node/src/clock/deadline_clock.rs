@@ -12,6 +12,7 @@ use std::ops::RangeInclusive;
 
 use epochkv_consensus::{BootId, NodeId};
 use epochkv_kv::{ClockStep, Deadline, DeadlineTime, TimeBounds};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Time;
 use crate::format::{SavedStep, UnsettledStep};
@@ -69,6 +70,8 @@ struct EarlierTime {
     offset_ms: i64,
     /// The monotonic time at which the step has settled.
     settled_at_us: u64,
+    /// Whether an earlier boot has saved it. `offset_ms` can then be too low, so a peer's report of the step raises it.
+    is_restored: bool,
 }
 
 /// What a tick tells a [`DeadlineClock`] about the cluster.
@@ -118,6 +121,8 @@ pub(crate) struct DeadlineClock {
     earlier_times: VecDeque<EarlierTime>,
     /// The steps that an earlier boot has saved, until a majority's time shows whether they last.
     restored_steps: Vec<SavedStep>,
+    /// See [`SavedStep::kernel_boot_hash`].
+    kernel_boot_hash: Option<u64>,
 }
 
 fn add_offset(now_us: u64, offset_ms: i64) -> u64 {
@@ -138,6 +143,8 @@ impl EarlierTime {
             last_start_ms: self.last_start_ms.max(other.last_start_ms),
             offset_ms: self.offset_ms.min(other.offset_ms),
             settled_at_us: self.settled_at_us.max(other.settled_at_us),
+            // No report of a single step is a lower bound for both.
+            is_restored: false,
         }
     }
 }
@@ -256,7 +263,16 @@ impl DeadlineClock {
             last_start_ms: step.last_start_ms,
             offset_ms: (step.earlier_ms as i64).wrapping_sub((now_us / 1000) as i64),
             settled_at_us: probed_at_us.saturating_add(step.settling_ms.saturating_mul(1000)),
+            is_restored: false,
         };
+        for known in &mut self.earlier_times {
+            if known.is_restored
+                && known.last_start_ms.abs_diff(time.last_start_ms) <= STEP_DURATION_MS
+                && known.offset_ms.saturating_add(MAX_ROUND_TRIP_MS) < time.offset_ms
+            {
+                known.offset_ms = time.offset_ms;
+            }
+        }
         if self.first_passed_ms.is_none_or(|first_ms| first_ms > time.last_start_ms) {
             self.adopt_earlier_time(time);
         }
@@ -267,21 +283,41 @@ impl DeadlineClock {
         self.restored_steps = steps.to_vec();
     }
 
-    /// Resumes the restored steps whose times the clocks have still reached. If they agree on an earlier time, the step was
-    /// reverted. A revert by less than the downtime is invisible, and delays the earlier keys until the step has settled.
+    /// Notes that all processes with `kernel_boot_id` share the monotonic clock.
+    pub fn set_kernel_boot_id(&mut self, kernel_boot_id: &str) {
+        self.kernel_boot_hash = Some(xxh3_64(kernel_boot_id.as_bytes()));
+    }
+
+    /// Resumes the restored steps. Within one boot of the kernel, the monotonic clock has kept the earlier time.
+    ///
+    /// After a reboot the downtime is unknown. A step then counts as reverted if the clocks agree on a time before its
+    /// record, and otherwise as unchanged until a peer reports it.
     fn resume_steps(&mut self, estimate: Estimate, now_us: u64) {
         let passed_ms = add_offset(now_us, estimate.passed_offset_ms);
         for step in std::mem::take(&mut self.restored_steps) {
-            // The saved time can be high by the error of the readings, but never by half of a step.
-            if passed_ms.saturating_add(MAX_DRIFT_MS as u64 / 2) < step.saved_at_ms {
+            let has_same_clock = self.kernel_boot_hash.is_some()
+                && self.kernel_boot_hash == step.kernel_boot_hash
+                && step.saved_at_us <= now_us;
+            let (unix_ms, monotonic_us) = if has_same_clock {
+                (step.saved_at_ms, step.saved_at_us)
+            } else if passed_ms.saturating_add(MAX_DRIFT_MS as u64 / 2) >= step.saved_at_ms {
+                // The saved time can be high by the error of the readings, but never by half of a step.
+                (passed_ms, now_us)
+            } else {
                 self.restored_steps.extend((!estimate.is_agreed()).then_some(step));
-            } else if passed_ms < step.settled_at_ms {
-                let settling_us = (step.settled_at_ms - passed_ms).saturating_mul(1000);
-                self.adopt_earlier_time(EarlierTime {
-                    last_start_ms: step.last_start_ms,
-                    offset_ms: estimate.passed_offset_ms.saturating_sub_unsigned(step.length_ms),
-                    settled_at_us: now_us.saturating_add(settling_us),
-                });
+                continue;
+            };
+            let settling_us = step.settled_at_ms.saturating_sub(unix_ms).saturating_mul(1000);
+            let time = EarlierTime {
+                last_start_ms: step.last_start_ms,
+                offset_ms: (unix_ms.saturating_sub(step.length_ms) as i64)
+                    .wrapping_sub((monotonic_us / 1000) as i64),
+                settled_at_us: monotonic_us.saturating_add(settling_us),
+                is_restored: true,
+            };
+            if now_us < time.settled_at_us {
+                self.adopt_earlier_time(time);
+                self.needs_probe = true;
             }
         }
     }
@@ -450,6 +486,7 @@ impl DeadlineClock {
                 last_start_ms: self.last_start_ms.min(first_start_ms),
                 offset_ms: previous_ms,
                 settled_at_us: now_us.saturating_add(sources.settling_ms.saturating_mul(1000)),
+                is_restored: false,
             });
         }
     }
@@ -516,6 +553,8 @@ impl DeadlineClock {
                 length_ms: length_ms as u64,
                 saved_at_ms,
                 settled_at_ms: saved_at_ms.saturating_add(settling_ms),
+                kernel_boot_hash: self.kernel_boot_hash,
+                saved_at_us: now_us,
             })
         }));
         let is_saved = steps.len() == saved_steps.len()
@@ -523,6 +562,7 @@ impl DeadlineClock {
                 // A length that is too short would end a duration early. The other bound ignores the jitter of the readings.
                 let excess_ms = saved.length_ms as i64 - step.length_ms as i64;
                 step.last_start_ms == saved.last_start_ms
+                    && step.kernel_boot_hash == saved.kernel_boot_hash
                     && (-TOLERANCE_MS..=MAX_ROUND_TRIP_MS).contains(&excess_ms)
             });
         (!is_saved).then_some(steps)
@@ -641,5 +681,69 @@ mod tests {
             [296_999, 298_999]
         );
         assert_eq!(read_clocks(&mut clock, 603_000, &[600_000; 3]).steps, []);
+    }
+
+    /// Returns a clock that has seen a forward step of `step_ms` at 2 s.
+    fn create_stepped_clock(step_ms: u64) -> DeadlineClock {
+        let mut clock = DeadlineClock::default();
+        clock.set_kernel_boot_id("first");
+        read_clocks(&mut clock, 1_000, &[0; 3]);
+        read_clocks(&mut clock, 2_000, &[step_ms; 3]);
+        clock
+    }
+
+    /// Returns the clock of a process that starts with `kernel_boot_id`, and with the steps that `clock` has saved at 2 s.
+    fn restart_clock(clock: &DeadlineClock, kernel_boot_id: &str) -> DeadlineClock {
+        let mut restarted = DeadlineClock::default();
+        restarted.restore_steps(&clock.find_steps_to_save(&[], 2_000_000).unwrap());
+        restarted.set_kernel_boot_id(kernel_boot_id);
+        restarted
+    }
+
+    /// Asserts that [`DEADLINE`] has its true remaining time at 40 s, while all clocks are ahead by `error_ms`.
+    fn assert_true_remaining_time(clock: &mut DeadlineClock, error_ms: u64) {
+        let remaining_ms = read_clocks(clock, 40_000, &[error_ms; 3]).get_remaining_ms(DEADLINE);
+        assert_eq!(remaining_ms, 259_999, "wrong remaining time at an error of {error_ms} ms");
+    }
+
+    #[test]
+    fn remaining_time_ignores_each_change_of_a_step_during_a_restart() {
+        for (step_ms, error_ms) in [
+            (20_000, 0),
+            (20_000, 20_000),
+            (20_000, 90_000),
+            (3_600_000, 0),
+            (3_600_000, 600_000),
+            (3_600_000, 3_540_000),
+        ] {
+            let mut clock = restart_clock(&create_stepped_clock(step_ms), "first");
+            assert_true_remaining_time(&mut clock, error_ms);
+        }
+    }
+
+    #[test]
+    fn peer_that_has_seen_a_revert_ends_the_step_of_a_rebooted_node() {
+        let mut peer = create_stepped_clock(20_000);
+        let mut clock = restart_clock(&peer, "second");
+        read_clocks(&mut peer, 39_000, &[0; 3]);
+        read_clocks(&mut clock, 39_000, &[0; 3]);
+        let now_us = 39_000_000;
+        clock.record_unsettled_step(peer.find_unsettled_step(now_us).unwrap(), now_us, now_us);
+        assert_true_remaining_time(&mut clock, 0);
+    }
+
+    /// A known issue: this looks like an unchanged step and a downtime of 18 s.
+    #[test]
+    #[should_panic(expected = "wrong remaining time")]
+    fn remaining_time_ignores_a_revert_during_a_reboot_of_all_nodes() {
+        assert_true_remaining_time(&mut restart_clock(&create_stepped_clock(20_000), "second"), 0);
+    }
+
+    /// A known issue: this looks like a complete revert and a downtime of 638 s.
+    #[test]
+    #[should_panic(expected = "wrong remaining time")]
+    fn remaining_time_ignores_a_partial_revert_during_a_reboot_of_all_nodes() {
+        let mut clock = restart_clock(&create_stepped_clock(3_600_000), "second");
+        assert_true_remaining_time(&mut clock, 600_000);
     }
 }

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use epochkv_consensus::Release;
-use epochkv_kv::{Expiry, HoldAction, HoldRequest, Operation, TimeBounds};
+use epochkv_kv::{Expiry, HoldAction, HoldRequest, LifetimeOperation, Operation, TimeBounds};
 
 use crate::clock::duration_writes::DurationKeys;
 use crate::context::NodeContext;
@@ -98,6 +98,11 @@ fn find_time_dependence(request: &mut Request, context: &NodeContext) -> Option<
             visit_operations(request, |_, operation| {
                 if operation.find_timed_expiry_mut().is_some() {
                     dependence = dependence.max(Some(operation.compares_duration()));
+                } else if dependence.is_some()
+                    && operation.find_lifetime_operation().is_some_and(LifetimeOperation::is_read)
+                {
+                    // The result can have the new deadline, and no correction changes a result.
+                    dependence = Some(true);
                 }
             });
             dependence

@@ -88,6 +88,10 @@ pub(crate) struct SavedStep {
     pub saved_at_ms: u64,
     /// The Unix time at which it has settled, with the step.
     pub settled_at_ms: u64,
+    /// The hash of the kernel's boot ID, if the monotonic clock outlasts the process.
+    pub kernel_boot_hash: Option<u64>,
+    /// The monotonic time of this record.
+    pub saved_at_us: u64,
 }
 
 /// What the latest starts have found at the end of the log.

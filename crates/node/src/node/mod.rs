@@ -513,6 +513,11 @@ impl Node {
         self.finish_outputs(outputs)
     }
 
+    /// Declares that [`Time::monotonic_us`] has one origin in all processes with `kernel_boot_id`. It must precede the first tick.
+    pub fn set_kernel_boot_id(&mut self, kernel_boot_id: &str) {
+        self.context.deadline_clock.set_kernel_boot_id(kernel_boot_id);
+    }
+
     /// Sets how the following flushes divide their executions among [`Outputs::tasks`].
     pub fn set_parallelism(&mut self, parallelism: Parallelism) {
         self.executor.set_parallelism(parallelism);

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use epochkv_consensus::{NodeId, PinnedProtocol, RangeId};
 use epochkv_kv::{
     Command, Condition, Expiry, ExpiryCondition, HoldAction, Lifetime, LifetimeOperation,
-    WriteStatus,
+    OperationResult, Transaction, TransactionOperation, WriteStatus,
 };
 use epochkv_node::{CopyRequest, Request, Response};
 use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, TransactionKind};
@@ -329,6 +329,34 @@ fn condition_compares_the_true_end_of_a_duration_that_started_after_a_suspension
 fn condition_compares_the_true_end_of_a_duration_that_started_after_a_short_suspension() {
     let statuses = &list_write_statuses(&postpone_early_deadline(400, 18_120))[3..];
     assert!(statuses == [WriteStatus::ConditionFailed], "the condition has {statuses:?}");
+}
+
+#[test]
+fn transaction_reads_the_true_end_of_its_duration_after_a_suspension() {
+    let (value, condition, expiry) = ("1".into(), Condition::Always, Expiry::from_ttl_ms(20_000));
+    let put = LifetimeOperation::Put { value, condition, returns_previous: false, expiry };
+    let operations = [put, LifetimeOperation::GetLifetime].map(|operation| TransactionOperation {
+        key: "lock".into(),
+        operation: operation.into(),
+        is_required: true,
+    });
+    let transaction = Transaction {
+        request_id: "id".into(),
+        operations: operations.into(),
+        returns_values: true,
+    };
+    let action = Action::Send(NodeId(5), Request::Transaction(transaction));
+    let report = run_script(LEADER, &[pause_machine(8_000), create_script(RESUME_MS + 1, action)]);
+    let Some(Some(Response::Transaction(result))) = report.scripted_responses.last() else {
+        panic!("the responses are {:?}", report.scripted_responses)
+    };
+    let [_, OperationResult::Exact(read)] = &result.operations[..] else { panic!("{result:?}") };
+    let deadline = read.decode_lifetime().and_then(|lifetime| lifetime.find_deadline());
+    let (deadline_ms, end_ms) = (deadline.unwrap().unix_ms, START_WALL_MS + RESUME_MS + 20_000);
+    assert!(
+        (end_ms..end_ms + 2_000).contains(&deadline_ms),
+        "Response at the end: deadline {deadline_ms}, expected {end_ms}"
+    );
 }
 
 /// Returns the stored deadlines that the reads of `report` have found.

@@ -1,0 +1,25 @@
+# A correction of the clocks while a node was down gave its keys a wrong time
+
+Found by an independent test of the fixes, by a model. [The log of steps](restart-drops-unsettled-step.md) introduced the first case.
+
+| Clocks | Symptom | With the fix, one run each on three nodes |
+|---|---|---|
+| A step of 20 s is reverted while one node, or every node, is down for 21 s | `PTTL` was 20 s too high, and `PEXPIRE GT` dropped an extension. With every node down, a key with 55 s lasted 75 s. | Right answers; 55.2 s in both cases |
+| A step of 3,600 s falls to 3,585 s while every node is down | A key with 45 s lasted 15.6 s | 45.3 s |
+
+**Cause.** A restarted node knew only the wall clocks, which show the sum of the downtime and the correction. It took a step as unchanged if they had reached the time of its record, and otherwise as wholly reverted.
+
+**Fix.** The monotonic clock belongs to the kernel, and outlasts a process. The record of a step has its time and the kernel's boot ID, so a restart in the same boot keeps the earlier time exactly.
+A peer that still has the step also raises a restored earlier time. That covers the reboot of a node while another one runs, one round trip after its first time.
+
+**Remaining.** After a reboot of all nodes, or once the peers' step has settled, the earlier rule applies. No clock has then measured the downtime: a step of 3,600 s that falls to 600 s during 1 s looks like a whole revert during 601 s.
+Counting no downtime would end no key early, but every reboot after a whole revert would then delay the keys by the time since the step, and answer `GT` wrongly. Undoing the log would end keys early by an unchanged step.
+The expected failures are `remaining_time_ignores_a_revert_during_a_reboot_of_all_nodes` and `remaining_time_ignores_a_partial_revert_during_a_reboot_of_all_nodes`.
+The simulator gives each process a new monotonic origin, so it runs only the rule for reboots.
+
+## Record
+
+- Class: A
+- State: Partly fixed
+- Test: `remaining_time_ignores_each_change_of_a_step_during_a_restart`, `peer_that_has_seen_a_revert_ends_the_step_of_a_rebooted_node`
+- Cost of the fix: Two more fields in the record of a step.
