@@ -43,6 +43,7 @@ That time includes the waits for a CPU during a cycle. A setting of at most 6,00
 
 A wrong guess: one stage, at a fifth of the time. The single-key opening then took 15.3, 15.3 and 15.2 cores, which suggests an interval near 7 ms, and the multi-leg opening 20.0 and 19.5.
 A lower share alone would take the single keys to 12 ms, where their p99 is higher. The two stages were derived from these runs, and are not among their variants.
+The 20 cores suggest that the multi-leg opening's cycles take a fifth of the time at about 10 ms. If so, the second stage gives it only 9 ms on that machine, and a sixth instead of a quarter would give it 12.
 
 ## The other candidates
 
