@@ -34,5 +34,5 @@ A development build on four CPUs of a heavily loaded machine, one run each. The 
 
 - A message to a dead node can cross up to six links. That load, and the latency of an idle origin's query, were not measured.
 - A relay of 0.4.0 still drops a message to a target that it suspects.
-- The choice of a proposer still differs from that of a single-key request: it ignores slow peers, and does not count failed attempts.
+- The choice of a proposer still differs from that of a single-key request: it ignores slow peers, and does not count failed attempts. Avoiding slow peers [raised the p99](slow-nodes-and-bookings.md).
 - The pause of draining for a backup does not use this transport.

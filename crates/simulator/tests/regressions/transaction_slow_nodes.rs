@@ -154,6 +154,17 @@ fn node_with_half_of_the_cpu_time_that_it_needs_leaves_its_range_and_still_serve
     assert!(latency_ms < 2_600, "Liveness at {END_MS} ms: latency_ms {latency_ms}");
 }
 
+/// An expected failure: the node's own bookings time out behind the backlog with which it leaves its range.
+#[test]
+#[should_panic(expected = "bookings have failed")]
+fn node_that_suddenly_loses_most_of_its_cpu_time_fails_no_booking() {
+    let report = run_bookings(
+        CpuCosts { frame_kib_us: 1_500, slowdown_factor: 20, ..CpuCosts::default() },
+        &[send_bookings(200, &Vec::from_iter(1..=10)), slow_down_cpu(SLOW_NODE)],
+    );
+    assert_eq!(count_failures(&report, |_| true), 0, "bookings have failed");
+}
+
 /// The origin's bookings arrive every 100 ms, and take a cycle of 75 ms, of which it runs for 5.
 #[test]
 fn long_cycles_of_a_node_that_rarely_runs_close_no_window() {

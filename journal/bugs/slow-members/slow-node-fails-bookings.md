@@ -1,0 +1,22 @@
+# A node with too little CPU time failed its region's bookings
+
+Found by the runs on separate machines, and traced by an independent test of the limits, by a model.
+
+**Symptom.** One of ten nodes with 60 to 90% of the CPU time that it needed failed 2.7% of the bookings, and no single-key request. The same node's death failed none.
+
+**Cause.** Its pauses counted as load, so its region's origins shed transactions, and the client repeated them at the same node. The node left its ranges only after its cycles had
+grown to seconds. It then got three copies of their votes, and returned after 10 s under the same quota. Each pause also made parts late, and lengthened the lead.
+
+**Fix.** Only the CPU time of a starved node's cycles limits the windows, and it sheds as `Saturated`. It leaves after two growing stalls, gets no votes, and stays out while shorter
+stalls last. A proposer reads its input before its promise advances. [Bookings beside a slow node](../../slow-nodes-and-bookings.md) has the measurements, and the designs that lost.
+
+**What remains.** At 70% of the capacity, bookings can fail for about ten seconds after a node has suddenly lost half of the CPU time that it needs.
+`node_that_suddenly_loses_most_of_its_cpu_time_fails_no_booking` is expected to fail.
+
+**Cost.** A node that once fell behind does not vote while it stalls for over 15% of the time, even if it could keep up again. Its ranges then tolerate one failure fewer.
+
+## Record
+
+- Class: B
+- State: Partly fixed after 0.4.0
+- Test: `crates/simulator/tests/regressions/transaction_slow_nodes.rs`
