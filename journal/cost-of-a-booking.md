@@ -1,15 +1,30 @@
 # The cost of a booking
 
 Without the cycles, a booking took 400 µs of CPU time with three keys and 1,800 µs with twelve, on another machine. The limits are 130 and 530, and the targets 260 and 1,060.
-**Both targets are missed.** The changes below save 13% of `a7e5770d`'s time, and 9 to 10% of `3dec1cb9`'s. The targets need 35 and 41%.
+**Both targets are missed.** A booking now takes 10% and 9% less than at `3dec1cb9`, and the targets need 35% and 41%.
 
 ## Method
 
-`scripts/benchmark-booking-cost` runs ten nodes with a flush interval of 9 ms, in timestamp order, with 200,000 keys per keyset and their data in tmpfs. It plays `bookings-alone` at 1,000 and 6,000/s
+    DATA_PARENT=/dev/shm DEV_ARGUMENTS="--nodes 10 --set runtime.flush_interval_us=9000" scripts/benchmark-booking-cost
+
+That runs in timestamp order, with 200,000 keys per keyset. It plays `bookings-alone` at 1,000 and 6,000/s
 and `twelve-keys` at 225 and 1,350/s, and divides the difference of the cores by that of the rates. Every run passed the check, and no request failed.
 
-The builds had thin link-time optimization. All eight ran **at the same time** on a machine with 32 virtual AMD EPYC CPUs that ran nothing else, six times. On a machine that also compiled,
+The builds had thin link-time optimization. Those of one table ran **at the same time**, six times, on a machine with 32 virtual AMD EPYC CPUs that ran nothing else. On a machine that also compiled,
 the host withheld up to 21% of the time, and pairs of runs showed nothing.
+
+## Result
+
+Two clusters of each build in each run. The mean µs per booking, with the lowest and the highest of twelve:
+
+| Build | Three keys | Twelve keys |
+|---|---|---|
+| `3dec1cb9` | 322 (296 to 364) | 1,288 (1,120 to 1,398) |
+| `a7e5770d` with changes 2 to 6 | 290 (261 to 354) | 1,169 (1,006 to 1,275) |
+| `18f86296`, which also has other work | 288 (270 to 345) | 1,179 (1,048 to 1,270) |
+
+The second row is below the first in all twelve pairs. This machine is faster than the one of the targets, so only the ratio compares with them: it corresponds to 360 and 1,630 µs.
+The last row is too low by an unknown amount, because that build's interval grows from 6 to 9 ms with the load. The script's default is therefore 6 ms.
 
 ## Each change
 
@@ -29,7 +44,7 @@ Each row adds one change to the row above. µs per booking:
 No change alters a format or a safety rule. Changes 2 and 3 rest on `kv/src/slab_map/`, because a lookup in the standard hash table cannot be prefetched.
 
 - **Change 2 is within the noise**, and so is change 4 with twelve keys. That one aims at 900 ranges, and these runs have 200.
-- **Change 6** also ends a leak: the vote often arrived after the decision, and left an unused state for 2 s. It gains less on more nodes, where fewer attempts have two parts on one node.
+- **Change 6** also avoids an unused state for 2 s, which a vote left if it arrived after the decision. It gains less on more nodes, where fewer attempts have two parts on one node.
 
 ## Wrong guesses
 
@@ -38,7 +53,7 @@ halved that share, but the CPU time fell by only 1.5%. Probably the miss moved t
 
 **Cache misses.** I expected prefetching to halve the store and the views, since single lookups took up to 500 ns. In the store, the samples only moved into the prefetch: that rose from about 3.3 to 4.0%, and the store stayed at 19 to 20%.
 
-**The counts.** The 679 route lookups of twelve keys, with about 3,400 hash computations for their receivers, were 3.9% of the samples. All notices took under 2% at their receivers.
+**The counts.** The 679 route lookups of twelve keys, with about 3,400 hash computations for their receivers, were 3.9% of the samples. Their notices took 1.7% at the receivers.
 
 ## What stands in the way
 
@@ -52,7 +67,7 @@ Ten nodes at 5,000 bookings/s, with changes 1 to 4, on the machine that also com
 | 15% | The kernel | |
 
 No function of the node has 1.5% by itself. **Each of 15 replica parts is handled four times**, up to a second apart: the store queues it, the view evaluates it, and then each drains it. Together that is 10 µs, and a whole plain write
-takes 8 µs per replica. The target needs about half of those 10 µs, which no local change gives. A design that reaches it must apply a part once, and so give up either the views or the rule that only a logged outcome changes a store.
+took 8 µs per replica on the targets' machine. The target needs about half of those 10 µs, which no local change gives. A design that reaches it must apply a part once, and so give up either the views or the rule that only a logged outcome changes a store.
 
 ## Designs that were not built
 
@@ -62,4 +77,4 @@ takes 8 µs per replica. The target needs about half of those 10 µs, which no l
 | Views on demand | About 2.5%, from the profile | A lone part still needs its votes, its receivers, the detection of a stall, and its entry for a later view. Every user of a view would get a second case. |
 | One key of an attempt retains the outcome for all. The others forget once that key has logged it. | Twelve keys: about 10%, from half of the `Settle`s and four fifths of the `Logged` notices. Three keys: 1%. Both are estimates. | Snapshots assume that a forgotten outcome is in every key's log (`may_be_forgotten`), and salvage finds dependent keys through the retained outcomes. A key that has missed votes would also depend on one range, instead of on any. |
 | Another key's `Settle` forgets a record's outcome | Up to 3 of 18 log entries with twelve keys | A key's state would depend on another key's commands, and replicas execute those in different orders. |
-| Votes through the first key's replicas | At most 5% with twelve keys: lookups and notices together, in this profile | It adds a hop to each decision, and one more node to wait for. |
+| Votes through the first key's replicas | At most 6% with twelve keys: lookups and notices together, in this profile | It adds a hop to each decision, and one more node to wait for. |
