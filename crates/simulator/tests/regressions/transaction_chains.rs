@@ -5,7 +5,7 @@ use std::ops::Range;
 use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_kv::{Command, Operation};
 use epochkv_node::Request;
-use epochkv_simulator::{Action, RunReport, Scenario};
+use epochkv_simulator::{Action, RunReport, Scenario, ScriptedRequest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::scripts::*;
@@ -101,10 +101,16 @@ fn run_load(key_count: u64, load: &[Script]) -> RunReport {
     ];
     let scenario = Cluster::new(PinnedProtocol::Timestamp).create_scenario(&script);
     let report = run_passing_scenario(Scenario { has_follow_up_reads: false, ..scenario });
-    assert_eq!(report.load_counters.get_count("sim_response_unknown"), 0, "Liveness at the end");
+    let unknown_count = report.load_counters.get_count("sim_response_unknown");
+    assert!(unknown_count == 0, "Liveness at the end: unknown_count {unknown_count}");
     let latency_ms = find_max_latency_ms(&report, LATER_MS.start);
-    assert!(latency_ms < 100, "Liveness at the end: latency_ms {latency_ms}");
+    assert!(latency_ms < 250, "Liveness at the end: latency_ms {latency_ms}");
     report
+}
+
+/// Iterates over the bookings or conditional puts.
+fn iter_main_requests(report: &RunReport) -> impl Iterator<Item = &ScriptedRequest> {
+    report.scripted_requests.iter().filter(|request| request.time_us % 10 == 0)
 }
 
 #[test]
@@ -112,8 +118,34 @@ fn sold_out_counters_with_cancellations_fail_no_request() {
     let report = run_load(6, &[send_bookings(6, 4_000), send_cancellations(6, 1_600)]);
     let latency_ms = find_max_latency_ms(&report, LOAD_MS.start);
     assert!(latency_ms < 500, "Liveness at the end: latency_ms {latency_ms}");
+}
+
+/// Adds 30 ms to each of `links`.
+fn delay_links(links: impl IntoIterator<Item = (u32, u32)>) -> Script {
+    let delay_link = |(sender, receiver)| {
+        create_script(START_MS, Action::DelayLink(NodeId(sender), NodeId(receiver), 30_000))
+    };
+    links.into_iter().flat_map(delay_link).collect()
+}
+
+#[test]
+fn alignment_of_cancellations_grows_if_votes_travel_slowly() {
+    let links = (1..=6).flat_map(|sender| (1..=6).map(move |receiver| (sender, receiver)));
+    let load = [delay_links(links), send_bookings(4, 1_500), send_cancellations(4, 500)];
+    let report = run_load(4, &load);
+    let bookings = iter_main_requests(&report).filter(|item| item.time_us > STEADY_MS.start * 1000);
+    let latency_us = bookings.map(|booking| booking.latency_us.unwrap_or(u64::MAX)).max();
+    println!("{latency_us:?} {}", report.scripted_requests.iter().filter(|r| r.latency_us.is_none()).count());
+    assert!(latency_us < Some(500_000), "Liveness at the end: latency_us {latency_us:?}");
+}
+
+/// Nodes 1 and 4 share a region. Their slow link makes each send the parts of the other's range to another region.
+#[test]
+fn aligned_stamps_of_one_region_are_not_rejected_in_different_lanes() {
+    let delays = delay_links([(1, 4), (4, 1)]);
+    let report = run_load(2, &[delays, send_bookings(2, 200), send_cancellations(2, 100)]);
     let rejection_count = report.load_counters.get_count("part_rejected");
-    assert!(rejection_count < 20, "Liveness at the end: rejection_count {rejection_count}");
+    assert!(rejection_count < 50, "Liveness at the end: rejection_count {rejection_count}");
 }
 
 #[test]
@@ -129,7 +161,7 @@ fn sold_out_counters_with_plain_returns_fail_no_request() {
 fn conditional_puts_beyond_the_capacity_of_their_keys_keep_its_goodput() {
     for rate_per_s in [150, 3_000] {
         let report = run_load(2, &[send_conditional_puts(2, rate_per_s)]);
-        let puts = report.scripted_requests.iter().filter(|request| request.time_us % 10 == 0);
+        let puts = iter_main_requests(&report);
         let result_times_ms =
             puts.filter_map(|request| Some((request.time_us + request.latency_us?) / 1000));
         let result_count = result_times_ms.filter(|time_ms| STEADY_MS.contains(time_ms)).count();

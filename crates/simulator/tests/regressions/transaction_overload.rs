@@ -156,7 +156,10 @@ fn start_of_a_mass_expiry_at_seven_tenths_of_the_capacity_fails_no_booking() {
         send_bookings(EXPIRY_MS - 1_000..EXPIRY_MS + 3_000, CAPACITY_PER_S * 70 / 100),
     ]
     .concat();
-    assert_all_have_results(&run_mass_expiry(bookings.clone(), EXPIRY_MS + 8_000), &bookings);
+    let report = run_mass_expiry(bookings.clone(), EXPIRY_MS + 8_000);
+    assert_all_have_results(&report, &bookings);
+    let latency_ms = list_latencies_ms(&report, 0..u64::MAX).pop();
+    assert!(latency_ms < Some(700), "latency_ms {latency_ms:?}");
 }
 
 #[test]

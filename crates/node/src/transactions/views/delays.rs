@@ -38,7 +38,7 @@ pub(super) struct DelayHistory {
     plain_write_count: u16,
     /// When those two were last halved.
     halved_at: ShortTime,
-    /// When the cursor last passed an entry, or the view began.
+    /// When the cursor last passed an entry.
     advanced_at: ShortTime,
 }
 
