@@ -24,6 +24,17 @@ In rows 3 and 4, every failure falls within 1.5 s of a split by load, which stal
 3. A replica sends `KeyDelay` with each vote on a key whose votes have recently waited. The alignment of returns follows the longest wait, and so settles where a sell-out just fits. Single-key returns have no stamp to align, so there the bookings are.
 4. Row 3 had 46,875 rejected parts, and row 4 has 3. Two origins of one region had the same aligned stamp in different lanes, so the key rejected the same origin at every multiple until it timed out. The fixed alignment of 0.4.0 had that fault too.
 
+With an exchange of 40 ms, as on a busy machine, the alignment must reach 400 ms. At 1,000 + 330/s on four counters, a fixed one fails 2,808 of 8,000 bookings, and the growing one none. A sudden start at 1,500 + 500/s still failed:
+
+| Returns cover this share of the wait | A queue closes at this age in ms | Failed of 7,500 | Conditional puts on 60 keys, 25 ms: results per second, unknown outcomes |
+|---|---|---|---|
+| 75% | 600 | 2,662 | 392, 74 |
+| 150% | 600 | 1,956 | The same |
+| 75% | 1,200 | 1,431 | 557, 0 |
+| 150% (chosen) | 1,200 | 0 | The same |
+
+My wrong guess was that an earlier refusal is safer. It voids parts on other keys, and starts a slow start just when the alignment takes effect. Aligned bookings keep 75%, because 150% raised the slowest to 512 ms.
+
 Conditional puts on two keys that decide 100 per second:
 
 | Offered per second | Before: results per second, unknown outcomes, slowest result in ms | With limits at the origins |
@@ -49,9 +60,19 @@ per log order, and failed within 14 seeds if an undecided addition moves the bou
 
 ## Real nodes
 
-Ten nodes on six CPUs beside other work, at a load average of 50 to 100. That noise decides single runs: one control without sell-outs failed 15%.
+Ten nodes on six CPUs beside other work, at a load average of 50 to 100. That noise decides single runs: one control without sell-outs failed 15%. These runs preceded the last table's choice, and the newer build also had unrelated changes.
+The cells have the failed requests of seconds 3 to 12. Every check passed.
 
-REAL
+| Load | Before | After |
+|---|---|---|
+| 6 counters, 4,000 + 1,600/s, three alternated runs | 67%, 19%, 57% | 12%, 31%, 0 |
+| 6 counters, 4,000 + 2,000 single-key returns/s | 45% | 0 |
+| 2 counters, 3,000 + 2,000/s | 31% | 0 |
+| 40 counters, 4,000 + 1,600/s | 65% | 17%, with 15 timeouts |
+
+Three earlier runs of the first load failed 68% before, and 26% and 0 after; the last had a quiet machine, and a p99 of 323 ms. From 2 s after the load on, no request failed with the change; before, some did in three of eight runs.
+The finder's script passed six of six, and its last read ended 0.4 to 1.2 s after the load. It also passed its one run before, with 3.1 s.
+With 800 conditional puts per second on two keys, 230 to 275 per second had results and the rest were refused. Half a second after the load, the latency was 170 ms.
 
 ## What remains
 

@@ -104,7 +104,7 @@ fn run_load(key_count: u64, load: &[Script]) -> RunReport {
     let unknown_count = report.load_counters.get_count("sim_response_unknown");
     assert!(unknown_count == 0, "Liveness at the end: unknown_count {unknown_count}");
     let latency_ms = find_max_latency_ms(&report, LATER_MS.start);
-    assert!(latency_ms < 250, "Liveness at the end: latency_ms {latency_ms}");
+    assert!(latency_ms < 350, "Liveness at the end: latency_ms {latency_ms}");
     report
 }
 
@@ -132,11 +132,8 @@ fn delay_links(links: impl IntoIterator<Item = (u32, u32)>) -> Script {
 fn alignment_of_cancellations_grows_if_votes_travel_slowly() {
     let links = (1..=6).flat_map(|sender| (1..=6).map(move |receiver| (sender, receiver)));
     let load = [delay_links(links), send_bookings(4, 1_500), send_cancellations(4, 500)];
-    let report = run_load(4, &load);
-    let bookings = iter_main_requests(&report).filter(|item| item.time_us > STEADY_MS.start * 1000);
-    let latency_us = bookings.map(|booking| booking.latency_us.unwrap_or(u64::MAX)).max();
-    println!("{latency_us:?} {}", report.scripted_requests.iter().filter(|r| r.latency_us.is_none()).count());
-    assert!(latency_us < Some(500_000), "Liveness at the end: latency_us {latency_us:?}");
+    let latency_ms = find_max_latency_ms(&run_load(4, &load), LOAD_MS.start);
+    assert!(latency_ms < 2_000, "Liveness at the end: latency_ms {latency_ms}");
 }
 
 /// Nodes 1 and 4 share a region. Their slow link makes each send the parts of the other's range to another region.

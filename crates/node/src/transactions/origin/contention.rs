@@ -17,8 +17,11 @@ use crate::format::KeyDelay;
 const MIN_ALIGNMENT_US: u64 = 50_000;
 /// The longest added latency.
 const MAX_ALIGNMENT_US: u64 = 8 * MIN_ALIGNMENT_US;
-/// The least share of a key's longest recent delay that its alignment covers. Most sell-outs are shorter than the longest.
-const COVERED_DELAY_PERCENT: u64 = 75;
+/// The least share of a key's longest recent delay that the alignment of returns covers. The report is a round trip old,
+/// and a backlog must shrink.
+const RETURN_DELAY_PERCENT: u64 = 150;
+/// The same for reservations, whose latency matters more. Most sell-outs are shorter than the longest.
+const RESERVATION_DELAY_PERCENT: u64 = 75;
 /// The count of the origins' offsets from a multiple.
 const OFFSET_COUNT: u64 = 256;
 /// How long a key counts as sold out after an add has failed on it.
@@ -63,7 +66,9 @@ impl SoldOutKeys {
             (is_return || is_bounded_addition(&item.operation)).then(|| xxh3_64(&item.key))?;
         match self.delays.get(&hash) {
             Some((delay, _)) if is_return || delay.has_frequent_plain_writes => {
-                let covered_us = u64::from(delay.longest_ms) * 1000 * COVERED_DELAY_PERCENT / 100;
+                let percent =
+                    if is_return { RETURN_DELAY_PERCENT } else { RESERVATION_DELAY_PERCENT };
+                let covered_us = u64::from(delay.longest_ms) * 1000 * percent / 100;
                 let factor = covered_us.div_ceil(MIN_ALIGNMENT_US).next_power_of_two();
                 Some(MAX_ALIGNMENT_US.min(factor * MIN_ALIGNMENT_US))
             }

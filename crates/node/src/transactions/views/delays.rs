@@ -14,8 +14,9 @@ const MIN_REPORTED_DELAY_MS: u16 = 25;
 const HALF_LIFE_MS: u32 = 1_000;
 /// From this count on, plain writes are more frequent than aligned stamps.
 const MIN_FREQUENT_WRITE_COUNT: u16 = 32;
-/// The age of the part at the cursor from which a key that makes progress takes no further dependent part.
-const MAX_BACKLOG_US: u64 = 600_000;
+/// The age of the part at the cursor from which a key that makes progress takes no further dependent part. The origins
+/// remove a shorter backlog by themselves, and each refusal voids the parts on other keys.
+const MAX_BACKLOG_US: u64 = 1_200_000;
 
 /// A monotonic time that wraps around after 49 days. Each queued part has one.
 #[derive(Clone, Copy, Debug, Default)]
