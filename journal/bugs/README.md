@@ -35,6 +35,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A restore filled one copyset of a cluster that had room](backups/restore-fills-one-copyset.md) | Partly fixed at 0.3.0 |
 | B | [A restore over a slow link fails, and uses up its target](backups/restore-fails-on-slow-link.md) | Fixed |
 | B | [At a round trip of 400 ms, a backup in dependency order failed](backups/backup-fails-in-dependency-order.md) | Fixed |
+| C | [A backup's further round released all deferred drains at once](backups/further-pause-releases-all-drains.md) | Partly fixed after 0.4.0 |
 | C | [A deleted key of the target made the restore of an old backup refuse](backups/restore-refused-deleted-keys.md) | Fixed |
 
 ## clients
@@ -149,6 +150,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A restarted node refused deadlines without the configuration log](expiry/restarted-node-refuses-deadlines.md) | Fixed |
 | B | [After a brief backward step of the clocks, earlier locks outlive their TTL](expiry/reverted-backward-step-delays-expiry.md) | Open |
 | B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
+| C | [A mass expiry failed bookings, and the expiries of a rush fell behind](expiry/hold-expiries-fail-bookings-or-lag.md) | Partly fixed after 0.4.0 |
 
 ## import-export
 
@@ -490,12 +492,15 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A transaction on a range that had long been down blocked its other keys](transactions/new-transaction-blocks-healthy-key.md) | Fixed after 0.4.0 |
 | B | [A transaction on many distant ranges never started](transactions/proposer-confirmations-expire-in-turn.md) | Fixed after 0.4.0 |
 | B | [Each duplicate in a queue copied its stored result](transactions/queued-duplicates-copy-stored-result.md) | Fixed after 0.4.0 |
+| B | [One origin's cancellations were rejected until they timed out](transactions/aligned-stamps-starve-one-origin.md) | Fixed after 0.4.0 |
 | B | [One stalled transaction blocked most active keys of a healthy range](transactions/stall-spreads-to-unrelated-keys.md) | Fixed after 0.4.0 |
 | B | [Small transactions that read a new large value bypassed every memory limit](transactions/undrained-value-bypasses-memory-limits.md) | Fixed after 0.4.0 |
+| B | [Sold-out counters with cancellations collapsed at half of the capacity](transactions/sold-out-cancellations-collapse.md) | Fixed after 0.4.0 |
 | B | [The resolve of a transaction ignored the limit on result values](transactions/resolve-exceeds-result-limit.md) | Fixed after 0.4.0 |
 | B | [The retry of a pipeline with large stored results never executed on a busy key](transactions/pipeline-retry-exceeds-max-reservation.md) | Fixed after 0.4.0 |
 | B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
+| C | [Transactions on common keys starved under a strict `leaderless` pin](transactions/starvation-in-dependency-order.md) | Fixed after 0.4.0 |
 | C | [Two releases with one request ID collide on a shared counter](transactions/release-id-collides-on-leg.md) | Open |
 
 ## watches
