@@ -17,7 +17,7 @@ The simulator has six nodes, two ranges and an exchange of 10 ms; its figures ar
 | 3. Reported waits: alignment and limits | 1,847; 796, and 77 unknown | 0; 63 | 0; 109 | 426; 2,404 |
 | 4. An offset per origin; no shedding in a stall | 1,063; 776 | 0; 63 | 0; 108 | 394; 738 |
 
-In rows 3 and 4, every failure falls within 1.5 s of a split by load, which stalls the keys for 0.8 s. A key now counts as saturated only after 1 s of delayed results, instead of the 0.4 s of that row. The table was not repeated with it.
+In rows 3 and 4, every failure falls within 1.5 s of a split by load, which stalls the keys for 0.8 s. A key now counts as saturated only after 1 s of delayed results, instead of the 0.4 s of that row. With that, the later changes below and the new admission of stalls, the first and the last column fail none.
 
 1. A pass over the whole queue used up the budget of repeated evaluations, so with a backlog the parts near the cursor lost their early votes. The longer the queue, the slower the key: that made the overload a collapse.
 2. An undecided reservation lowered the bounds below its own `min`, and an applied return only widened them. Now the next sell-out starts before the last one has ended. An early vote still equals the later one, so no format changes, and versions can mix.

@@ -16,7 +16,7 @@ Found by a model, by reading the code and in the simulator.
 
 **Cost.** After several pauses, the last drains and their watch events come later, by up to 40 s instead of 16.
 
-**What remains.** Those 803 refusals, two to four seconds after the second pause; their cause was not traced. At 85%, a single pause of 8 s also causes refusals. The resumption ignores the load. On real nodes, other work on the machine hid any effect.
+**What remains.** With the later admission of stalls, that run fails no booking, but the slowest takes 1.07 s. At 85%, a single pause of 8 s caused refusals; that was not repeated. The resumption ignores the load. On real nodes, other work on the machine hid any effect.
 
 **Test.** `further_pause_releases_no_deferred_drain_early_and_starves_none`.
 
