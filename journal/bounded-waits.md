@@ -37,4 +37,4 @@ A development build on four CPUs of a machine with a load average above 100, one
 - On real nodes with conditional puts, one stall blocked 0 of 199 keys at 1.5 transactions per key and second, and 166 at 6 (one run each). A shorter timeout would at most halve that window, because the parts of one round trip are already in flight.
 - Sold-out counters with cancellations passed two of three runs of the prototype. [Sold-out chains](sold-out-chains.md) fixes them, and replaces the slow start after a refusal.
 - A slow node still failed 10 to 20% of the bookings in the prototype, against 6 and 11% before. The noise was too high to exclude a regression. Nothing here addresses it.
-- Not started: a short stall that origins take for overload, starvation under a strict `leaderless` pin, sudden rushes, and bookings of twelve keys. A lead for the pin: let overloaded and rejected parts wait in `KeyThrottles` too.
+- [Stalls, sudden rushes and bookings of twelve keys](transaction-stalls.md) came later. Not started: starvation under a strict `leaderless` pin. A lead for the pin: let overloaded and rejected parts wait in `KeyThrottles` too.

@@ -57,6 +57,8 @@ each hold's key stays one, while every part names and informs all other keys.
 
 ## What remains
 
+[A later design](transaction-stalls.md) replaced the slow start and these windows, and has the present limits.
+
 - **The first seconds of a rush.** The signal lags by about 400 ms. The first second admits two seconds of work, with latencies of up to 3 s, and the next three admit little.
 - A sudden step near the capacity can be refused for a moment. In the simulator a step from 1,000/s to 1,800/s lost 5%, although a gradual rise sustains 2,200/s.
 - With 2,700 µs per KiB in place of the test's 1,500, such a step made a proposer silent for long enough to be suspected. That replaced every attempt and started a recovery, and most

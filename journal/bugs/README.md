@@ -229,7 +229,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Contending conditional puts kept large writes out](overload/large-write-starvation.md) | Partly fixed at 0.3.0 |
 | B | [Each replica kept the peak capacity of its queues](overload/replica-queue-capacity.md) | Fixed |
 | B | [Idle readers at the connection limit excluded the operator](overload/idle-connections-exclude-admin.md) | Fixed |
-| B | [Origins took a short stall for overload](overload/stall-counts-as-transaction-overload.md) | Fixed after 0.4.0 |
+| B | [Origins took a short stall for overload](overload/stall-counts-as-transaction-overload.md) | Partly fixed after 0.4.0 |
 | B | [Switches and retries sustained an overload](overload/sustained-overload.md) | Partly fixed at 0.3.0 |
 | C | [A node without any pending request refused requests as overloaded](overload/answered-requests-count-as-load.md) | Fixed |
 | C | [Slow uploads keep other clients' large writes refused](overload/slow-uploads-starve-writes.md) | Open at 0.3.0 |

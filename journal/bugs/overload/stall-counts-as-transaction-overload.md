@@ -12,8 +12,11 @@ then closed the window for ten ticks, and the stall's latency slowed the pace. T
 
 **Cost.** A transaction can wait for 3.5 s before its refusal, instead of 2 s. Overload takes about a second longer to reach its short wait.
 
+**What remains.** If the nodes that are left after the fault have no spare capacity, the backlog does not drain, and is refused some seconds later. The large switch with
+transactions so failed 1.7 to 2.5% on six shared CPUs.
+
 ## Record
 
 - Class: B
-- State: Fixed after 0.4.0
+- State: Partly fixed after 0.4.0
 - Test: `bookings_at_seven_tenths_of_the_capacity_wait_for_a_majority_that_is_cut_off_briefly`, `transactions_are_hedged_only_as_far_as_their_hedges_win`

@@ -2,7 +2,7 @@
 
 Found by the measurements of transactions beyond capacity, by a model.
 
-**Symptom.** In the simulator, a step from 10 to 90% of the capacity failed 27 to 37% of the bookings of 7 s. Changes of one byte per frame decided whether such tests passed.
+**Symptom.** In the simulator, a step from 10 to 90% of the capacity failed 17 to 35% of the bookings of 5 s. Changes of one byte per frame decided whether such tests passed.
 
 **Cause.** Parts that arrived during a long cycle of their proposer were late. Each was sent again at once with twice its lead of a few milliseconds, so it was late in the next
 cycle too, and each cycle was longer than the last. From about 150 ms on, the proposer's monitor reported it as silent. The recovery's backlog then left in one burst, and

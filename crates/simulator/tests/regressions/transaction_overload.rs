@@ -21,19 +21,25 @@ const EXPIRY_MS: u64 = 12_000;
 
 /// Returns `rate_per_s` bookings of two legs and a record during `times_ms`.
 fn send_bookings(times_ms: Range<u64>, rate_per_s: u64) -> Script {
+    send_wide_bookings(times_ms, rate_per_s, 3)
+}
+
+/// Like [`send_bookings`], with further legs up to `key_count` keys.
+fn send_wide_bookings(times_ms: Range<u64>, rate_per_s: u64, key_count: usize) -> Script {
     let times_us =
         (times_ms.start * 1000..times_ms.end * 1000).step_by(1_000_000 / rate_per_s as usize);
     let send_booking = |(index, time_us): (usize, u64)| {
         let keys =
             [format!("a/{}", index % 7), format!("b/{}", index % 11), format!("c/{time_us}")];
-        let operations = keys.map(|key| TransactionOperation {
+        let legs = (keys.len()..key_count).map(|leg| format!("d{leg}/{}", index % 13));
+        let operations = keys.into_iter().chain(legs).map(|key| TransactionOperation {
             key: key.into(),
             operation: Operation::Add { delta: 1, min: None, max: None, if_present: false },
             is_required: true,
         });
         let request_id = format!("booking-{time_us}").into();
         let transaction =
-            Transaction { request_id, operations: operations.into(), returns_values: false };
+            Transaction { request_id, operations: operations.collect(), returns_values: false };
         let origin = NodeId(ORIGINS[index % ORIGINS.len()]);
         (time_us, Action::SendMeasured(origin, Request::Transaction(transaction)))
     };
@@ -104,6 +110,21 @@ fn three_times_the_capacity_keeps_the_goodput_and_does_not_outlast_the_burst() {
     assert!(overloaded_ms.last() < Some(&1_500), "latency_ms {:?}", overloaded_ms.last());
     let recovered_ms = list_latencies_ms(&report, 12_000..14_000);
     assert!(recovered_ms.len() as u64 >= CAPACITY_PER_S, "result_count {}", recovered_ms.len());
+    assert!(recovered_ms.last() < Some(&600), "latency_ms {:?}", recovered_ms.last());
+}
+
+#[test]
+fn bookings_of_twelve_keys_beyond_their_capacity_keep_the_goodput() {
+    const WIDE_CAPACITY_PER_S: u64 = 400;
+    let report = run_load(&[
+        send_wide_bookings(LOAD_START_MS..11_000, 900, 12),
+        send_wide_bookings(11_000..14_000, 100, 12),
+    ]);
+    assert_eq!(report.load_counters.get_count("sim_response_unknown"), 0);
+    let goodput_per_s = list_latencies_ms(&report, 6_000..11_000).len() as u64 / 5;
+    assert!(goodput_per_s >= WIDE_CAPACITY_PER_S * 9 / 10, "goodput_per_s {goodput_per_s}");
+    let recovered_ms = list_latencies_ms(&report, 13_000..14_000);
+    assert_eq!(recovered_ms.len(), 100);
     assert!(recovered_ms.last() < Some(&600), "latency_ms {:?}", recovered_ms.last());
 }
 
