@@ -43,7 +43,7 @@ Conditional puts on two keys that decide 100 per second:
 | 500 | 94, 0, 1,406 | 96, 0, 956 |
 | 3,000 | 42, 466, 3,951 | 97, 0, 1,174 |
 
-The proposer learns of a backlog only a round trip and 250 ms after its cause, so it cannot bound a fast burst. An origin knows at once that an operation is conditional. The cost is a slow start: 100 concurrent ones on one key and origin take
+The proposer learns of a backlog only a round trip and 250 ms after its cause, so it cannot bound a fast burst. An origin knows at once that an operation is conditional. The cost is a slow start: 100 concurrent ones on two common keys and one origin take
 four round trips instead of one.
 
 | Not built | Why |
@@ -78,4 +78,5 @@ With 800 conditional puts per second on two keys, 230 to 275 per second had resu
 
 - A chain through many different keys has no limit at the origin. Only the proposer's rule bounds it.
 - A split or switch that drops parts stalls their keys for about 0.8 s, until a fence or a logged void outcome.
-- A part that only checks its key still holds the cursor, so transactions that check one common key are decided one at a time.
+- A part that only checks its key still holds the cursor, so transactions that check two common keys are decided one at a time.
+- An independent test found [a delay](bugs/transactions/key-limit-delays-common-check.md) and [a lower rate](bugs/transactions/lower-chain-throughput.md).

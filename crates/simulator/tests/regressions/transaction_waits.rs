@@ -86,28 +86,21 @@ fn stalled_key_does_not_block_the_other_keys_of_later_transactions() {
     assert_ne!(report.load_counters.get_count("key_stalled"), 0);
 }
 
-/// The parts enter the queues before an outcome is overdue, and the last ones wait for longer than an attempt's timeout.
-#[test]
-fn queued_parts_cause_no_further_attempt() {
+/// Sends 280 transactions, each with the operations for its index. Their parts enter the queues before an outcome is
+/// overdue, and the last ones wait for longer than an attempt's timeout.
+fn assert_chain_causes_no_further_attempt(list_operations: fn(u64) -> [(String, Operation); 2]) {
     let cluster = Cluster::new(PinnedProtocol::Timestamp);
-    let format_key = |index: u64| match index {
-        0 => RECORD.into(),
-        _ => format!("{}/{index}", ["z", "a"][index as usize % 2]),
-    };
-    // Each one deletes the key that its predecessor has created, so no key's limit holds it at the origin.
-    let move_record = |index: u64| {
-        let (value, condition) = ("1".into(), Condition::Absent);
-        let operations = [
-            (format_key(index), Operation::Delete { condition: Condition::Always }),
-            (format_key(index + 1), Operation::Put { value, condition, returns_previous: false }),
-        ];
-        let request = Request::Transaction(create_transaction(index.to_string(), operations));
+    let send_transaction = |index: u64| {
+        let transaction = create_transaction(index.to_string(), list_operations(index));
         let origin = NodeId(cluster.leg_nodes[0]);
-        (BOOKING_MS * 1000 + index * 50, Action::SendMeasured(origin, request))
+        (
+            BOOKING_MS * 1000 + index * 50,
+            Action::SendMeasured(origin, Request::Transaction(transaction)),
+        )
     };
     let script = [
         send_put(BOOKING_MS - 500, 1, RECORD, 1),
-        (0..280).map(move_record).collect(),
+        (0..280).map(send_transaction).collect(),
         // The counters of the load end with the script.
         create_script(BOOKING_MS + 5_000, Action::RecordEpoch),
     ];
@@ -119,4 +112,49 @@ fn queued_parts_cause_no_further_attempt() {
         latency_us > Some(1_800_000),
         "latency_us {latency_us:?} is too short for a replacement"
     );
+}
+
+/// Each addition depends on its predecessor. Additions have no limit at the origin, so all join the same two queues.
+#[test]
+fn queued_parts_cause_no_further_attempt() {
+    assert_chain_causes_no_further_attempt(|index| {
+        let (delta, min, max) = ([1, -1][index as usize % 2], Some(0), Some(1));
+        let operation = Operation::Add { delta, min, max, if_present: false };
+        ["a-counter", "z-counter"].map(|key| (key.into(), operation.clone()))
+    });
+}
+
+/// Each transaction deletes the key that its predecessor has created.
+#[test]
+fn chain_through_many_keys_causes_no_further_attempt() {
+    assert_chain_causes_no_further_attempt(|index| {
+        let format_key = |index: u64| match index {
+            0 => RECORD.into(),
+            _ => format!("{}/{index}", ["z", "a"][index as usize % 2]),
+        };
+        let (value, condition) = ("1".into(), Condition::Absent);
+        [
+            (format_key(index), Operation::Delete { condition: Condition::Always }),
+            (format_key(index + 1), Operation::Put { value, condition, returns_previous: false }),
+        ]
+    });
+}
+
+/// The other votes do not wait, so the common key decides all its parts without an exchange.
+#[test]
+fn burst_that_checks_one_common_key_takes_one_round_trip() {
+    let create_record = |index: u64| {
+        let (value, condition) = ("1".into(), Condition::Absent);
+        let operations = [
+            (LEG.into(), Operation::Check { condition: Condition::Present }),
+            (format!("z/{index}"), Operation::Put { value, condition, returns_previous: false }),
+        ];
+        let request = Request::Transaction(create_transaction(index.to_string(), operations));
+        (BOOKING_MS * 1000 + index, Action::SendMeasured(NodeId(1), request))
+    };
+    let script = [(0..300).map(create_record).collect()];
+    let scenario = Cluster::new(PinnedProtocol::Timestamp).create_scenario(&script);
+    let report = run_passing_scenario(Scenario { has_follow_up_reads: false, ..scenario });
+    let latency_ms = find_max_latency_ms(&report, BOOKING_MS);
+    assert!(latency_ms < 100, "Liveness at the end: latency_ms {latency_ms}");
 }
