@@ -409,6 +409,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`salvage` mixes a cluster with its copy](salvage/salvage-mixes-histories.md) | Fixed |
 | A | [`salvage` took a truncated segment for intact](salvage/salvage-truncated-segment.md) | Fixed |
 | A | [`salvage` trusted a second reading that differed from the first](salvage/salvage-second-reading.md) | Fixed |
+| A | [`salvage` trusted an origin whose directory lacked its own proposal](salvage/salvage-trusts-origin-without-proposal.md) | Fixed |
 | A | [`salvage` trusted four directories of which two were truncated](salvage/salvage-two-truncated-directories.md) | Fixed |
 | A | [`salvage` used a foreign file, ignored intact ones, and stopped at a file's error](salvage/salvage-sources.md) | Fixed |
 | C | [A damaged snapshot made a start need memory quadratic in a split's parts](salvage/salvage-start-quadratic-memory.md) | Fixed |

@@ -42,6 +42,26 @@ fn latest_directories_decide_between_conflicting_writes_after_a_power_loss() {
     assert_eq!(counters.get_count("sim_salvage_complete"), 1);
 }
 
+/// Node 2 commits a write with nodes 3 and 5, and returns to a copy from before its proposal. Nodes 1 and 4 have agreed
+/// to a conflicting write. Without node 3, only the proposal on node 5 shows that `--latest-directories` is false.
+#[test]
+fn salvage_detects_an_older_copy_by_a_proposal_that_its_origin_lacks() {
+    let mut incomplete_count = 0;
+    for stop_ms in (START_MS + 20..START_MS + 320).step_by(10) {
+        let script = [
+            create_script(START_MS, Action::Backup(NodeId(2))),
+            cut_links(START_MS, &[1, 4], &[2, 3, 5], 500),
+            cut_links(START_MS, &[2, 3, 5], &[1, 4], 500),
+            send_puts(START_MS, &[1, 2], 1),
+            inject_fault(stop_ms, &[2], NodeFault::Rollback, 500),
+            salvage_nodes(stop_ms, &[1, 2, 4, 5]),
+        ];
+        let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
+        incomplete_count += counters.get_count("sim_salvage_incomplete");
+    }
+    assert_ne!(incomplete_count, 0, "no salvage ran while both writes were undecided");
+}
+
 /// At each moment of a split, some replicas hold the parent and others the parts.
 #[test]
 fn salvage_is_complete_at_every_step_of_a_split() {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use epochkv_consensus::{
     Closing, DiskTrust, Epoch, EpochLog, Frontier, MemberIndex, MemberSet, NodeId, Report,
+    ReportEntry,
 };
 
 use super::survey::{DirectorySurvey, SurveyedReplica};
@@ -106,10 +107,23 @@ fn select_closing(
     check_quorum(epoch, reports.keys().copied().collect())?;
     let with_dropped_frame = list_members_with_dropped_frame(epoch, surveys);
     check_log_ends(epoch, &reports, with_dropped_frame, surveys)?;
+    let are_latest = are_latest && !has_origin_without_proposal(&reports, with_dropped_frame);
     let may_lack_records = if are_latest { with_dropped_frame } else { epoch.get_all_members() };
     Closing::from_stopped_members(epoch, &Vec::from_iter(reports), may_lack_records).ok_or_else(
         || "the directories do not show which of two conflicting writes committed".into(),
     )
+}
+
+/// Returns whether one of `reports` has a proposal that its origin lacks, although that is not in `with_dropped_frame`. In
+/// dependency order an origin syncs a proposal before it sends it, so its directory is then an older copy.
+fn has_origin_without_proposal(
+    reports: &BTreeMap<MemberIndex, Report>,
+    with_dropped_frame: MemberSet,
+) -> bool {
+    reports.values().flat_map(|report| &report.entries).any(|ReportEntry { id, .. }| {
+        !with_dropped_frame.contains(id.lane)
+            && reports.get(&id.lane).is_some_and(|origin| !origin.end.covers(*id))
+    })
 }
 
 fn list_members_with_dropped_frame(epoch: &Epoch, surveys: &[DirectorySurvey]) -> MemberSet {
