@@ -14,9 +14,10 @@ then closed the window for ten ticks, and the stall's latency slowed the pace. T
 
 **What remains.** If the nodes that are left after the fault have no spare capacity, the backlog does not drain, and is refused some seconds later. The large switch with
 transactions so failed 1.7 to 2.5% on six shared CPUs.
+The original simulator scenario, at 30% of the capacity with the default timeout and a cost per KiB, still leaves 1 of 4,202 bookings without a result. The cause was not traced.
 
 ## Record
 
 - Class: B
 - State: Partly fixed after 0.4.0
-- Test: `bookings_at_seven_tenths_of_the_capacity_wait_for_a_majority_that_is_cut_off_briefly`, `transactions_are_hedged_only_as_far_as_their_hedges_win`
+- Test: `bookings_at_seven_tenths_of_the_capacity_wait_for_a_majority_that_is_cut_off_briefly`, `transactions_are_hedged_only_as_far_as_their_hedges_win`, `bookings_wait_for_a_majority_that_is_cut_off_briefly` (expected to fail)

@@ -88,7 +88,8 @@ fn send_conditional_puts(key_count: u64, rate_per_s: u64) -> Script {
 }
 
 /// Runs `load` on `key_count` counters of 20. It reads the first one throughout, and books on all 2 s after the load.
-fn run_load(key_count: u64, load: &[Script]) -> RunReport {
+/// Each of those bookings must take less than `recovery_limit_ms`.
+fn run_load(key_count: u64, load: &[Script], recovery_limit_ms: u64) -> RunReport {
     let counters = (0..key_count).map(|index| (format_key(index), create_put("20")));
     let setup = Request::Transaction(create_transaction("setup", counters));
     let script = [
@@ -104,7 +105,7 @@ fn run_load(key_count: u64, load: &[Script]) -> RunReport {
     let unknown_count = report.load_counters.get_count("sim_response_unknown");
     assert!(unknown_count == 0, "Liveness at the end: unknown_count {unknown_count}");
     let latency_ms = find_max_latency_ms(&report, LATER_MS.start);
-    assert!(latency_ms < 350, "Liveness at the end: latency_ms {latency_ms}");
+    assert!(latency_ms < recovery_limit_ms, "Liveness at the end: latency_ms {latency_ms}");
     report
 }
 
@@ -115,9 +116,11 @@ fn iter_main_requests(report: &RunReport) -> impl Iterator<Item = &ScriptedReque
 
 #[test]
 fn sold_out_counters_with_cancellations_fail_no_request() {
-    let report = run_load(6, &[send_bookings(6, 4_000), send_cancellations(6, 1_600)]);
+    let report = run_load(6, &[send_bookings(6, 4_000), send_cancellations(6, 1_600)], 100);
     let latency_ms = find_max_latency_ms(&report, LOAD_MS.start);
     assert!(latency_ms < 500, "Liveness at the end: latency_ms {latency_ms}");
+    let rejection_count = report.load_counters.get_count("part_rejected");
+    assert!(rejection_count < 20, "Liveness at the end: rejection_count {rejection_count}");
 }
 
 /// Adds 30 ms to each of `links`.
@@ -132,7 +135,7 @@ fn delay_links(links: impl IntoIterator<Item = (u32, u32)>) -> Script {
 fn alignment_of_cancellations_grows_if_votes_travel_slowly() {
     let links = (1..=6).flat_map(|sender| (1..=6).map(move |receiver| (sender, receiver)));
     let load = [delay_links(links), send_bookings(4, 1_500), send_cancellations(4, 500)];
-    let latency_ms = find_max_latency_ms(&run_load(4, &load), LOAD_MS.start);
+    let latency_ms = find_max_latency_ms(&run_load(4, &load, 350), LOAD_MS.start);
     assert!(latency_ms < 2_000, "Liveness at the end: latency_ms {latency_ms}");
 }
 
@@ -140,14 +143,14 @@ fn alignment_of_cancellations_grows_if_votes_travel_slowly() {
 #[test]
 fn aligned_stamps_of_one_region_are_not_rejected_in_different_lanes() {
     let delays = delay_links([(1, 4), (4, 1)]);
-    let report = run_load(2, &[delays, send_bookings(2, 200), send_cancellations(2, 100)]);
+    let report = run_load(2, &[delays, send_bookings(2, 200), send_cancellations(2, 100)], 250);
     let rejection_count = report.load_counters.get_count("part_rejected");
     assert!(rejection_count < 50, "Liveness at the end: rejection_count {rejection_count}");
 }
 
 #[test]
 fn sold_out_counters_with_plain_returns_fail_no_request() {
-    let report = run_load(4, &[send_bookings(4, 2_000), send_plain_returns(4, 1_500)]);
+    let report = run_load(4, &[send_bookings(4, 2_000), send_plain_returns(4, 1_500)], 100);
     find_max_latency_ms(&report, LOAD_MS.start);
     let latency_ms = find_max_latency_ms(&report, STEADY_MS.start);
     assert!(latency_ms < 500, "Liveness at the end: latency_ms {latency_ms}");
@@ -157,7 +160,7 @@ fn sold_out_counters_with_plain_returns_fail_no_request() {
 #[test]
 fn conditional_puts_beyond_the_capacity_of_their_keys_keep_its_goodput() {
     for rate_per_s in [150, 3_000] {
-        let report = run_load(2, &[send_conditional_puts(2, rate_per_s)]);
+        let report = run_load(2, &[send_conditional_puts(2, rate_per_s)], 100);
         let puts = iter_main_requests(&report);
         let result_times_ms =
             puts.filter_map(|request| Some((request.time_us + request.latency_us?) / 1000));

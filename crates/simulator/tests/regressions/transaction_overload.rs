@@ -64,8 +64,8 @@ fn send_holds() -> Script {
     capacity.into_iter().chain((0..HOLD_COUNT).map(send_hold)).collect()
 }
 
-fn create_load_scenario(parts: &[Script]) -> Scenario {
-    let mut scenario = Scenario {
+fn create_splitting_load_scenario(parts: &[Script]) -> Scenario {
+    Scenario {
         cpu_costs: CpuCosts {
             request_us: 20,
             input_us: 5,
@@ -75,7 +75,11 @@ fn create_load_scenario(parts: &[Script]) -> Scenario {
         },
         has_follow_up_reads: false,
         ..create_idle_scenario(PinnedProtocol::Timestamp, parts)
-    };
+    }
+}
+
+fn create_load_scenario(parts: &[Script]) -> Scenario {
+    let mut scenario = create_splitting_load_scenario(parts);
     // A split by load would move keys to the origins, and so change the capacity.
     scenario.settings.policy.split_writes_per_s = 0;
     scenario
@@ -194,6 +198,16 @@ fn holds_that_expire_under_overload_return_their_units_once() {
 fn assert_all_have_results(report: &RunReport, bookings: &Script) {
     let failure_count = bookings.len() - list_latencies_ms(report, 0..u64::MAX).len();
     assert_eq!(failure_count, 0, "bookings have failed");
+}
+
+/// An expected failure: a booking gets no result with the default timeout, splits by load and the cost per KiB.
+#[test]
+#[should_panic(expected = "bookings have failed")]
+fn bookings_wait_for_a_majority_that_is_cut_off_briefly() {
+    let bookings = send_bookings(LOAD_START_MS..10_000, CAPACITY_PER_S * 30 / 100);
+    let cut = inject_fault(6_000, &[6, 7, 8], NodeFault::Isolation, 1_400);
+    let scenario = create_splitting_load_scenario(&[bookings.clone(), cut]);
+    assert_all_have_results(&run_passing_scenario(scenario.with_delmora_regions(2)), &bookings);
 }
 
 /// The cost is per queue event, because that per KiB would make the recovery a hundred times as costly as on processes.
