@@ -35,7 +35,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A restore filled one copyset of a cluster that had room](backups/restore-fills-one-copyset.md) | Partly fixed at 0.3.0 |
 | B | [A restore over a slow link fails, and uses up its target](backups/restore-fails-on-slow-link.md) | Fixed |
 | B | [At a round trip of 400 ms, a backup in dependency order failed](backups/backup-fails-in-dependency-order.md) | Fixed |
-| C | [A backup's further round released all deferred drains at once](backups/further-pause-releases-all-drains.md) | Partly fixed after 0.4.0 |
+| C | [A backup's further round releases all deferred drains at once](backups/further-pause-releases-all-drains.md) | Open |
 | C | [A deleted key of the target made the restore of an old backup refuse](backups/restore-refused-deleted-keys.md) | Fixed |
 
 ## clients

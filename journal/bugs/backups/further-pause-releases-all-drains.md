@@ -1,27 +1,28 @@
-# A backup's further round released all deferred drains at once
+# A backup's further round releases all deferred drains at once
 
 Found by a model, by reading the code and in the simulator.
 
 **Symptom.** At 70% of the capacity, one pause of 8 s failed no booking. With a second one, bookings failed from its request on.
 
-**Cause.** Only the latest pause deferred drains. Each round of a snapshot has its own pause, so its request ended the spreading of the previous one.
+**Cause.** Only the latest pause defers drains. Each round of a snapshot has its own pause, so its request ends the spreading of the previous one.
 
-**Fix.** Consecutive pauses resume together, over twice their total duration. No drain waits for over 40 s after its pause.
+**Failed attempt.** In the commit "Resume the drains of consecutive pauses at the rate of one", consecutive pauses resumed together, over twice their total duration. No drain waited for over 40 s after its pause.
 
 | Simulator: 1,400 bookings/s, two pauses of 8 s | Refused between the pauses | Refused in the 6 s after them |
 |---|---|---|
-| Before | 1,475 | 3,389 |
+| Only the latest pause defers (current) | 1,475 | 3,389 |
 | Each pause resumes at its own rate | 0 | 1,056 |
-| Both share one rate (chosen) | 0 | 803 |
+| Both share one rate (undone) | 0 | 803 |
 
-**Cost.** After several pauses, the last drains and their watch events come later, by up to 40 s instead of 16.
+**Why it was undone.** Each pause restarted and lengthened the wait of all earlier drains. An independent test of the fixes, by a model, ran `export` in a loop for 40 s, on five nodes with 60 transactions/s.
+Watch events came up to 42 s late, against 4.2 s before the attempt and a promised 8 s. That needs neither load nor a fault, so it is worse than this bug.
 
-**What remains.** With the later admission of stalls, that run fails no booking, but the slowest takes 1.07 s. At 85%, a single pause of 8 s caused refusals; that was not repeated. The resumption ignores the load. On real nodes, other work on the machine hid any effect.
+**What remains.** With the attempt and the later admission of stalls, the simulator's run failed no booking; it was not repeated without the attempt. A separate rate for each pause would postpone no earlier drain, but its watch delays are unmeasured. At 85%, a single pause of 8 s caused refusals; that was not repeated. The resumption ignores the load. On real nodes, other work on the machine hid any effect.
 
-**Test.** `further_pause_releases_no_deferred_drain_early_and_starves_none`.
+**Test.** `further_pause_releases_no_deferred_drain_early` is expected to fail. `repeated_pauses_postpone_no_earlier_drain` fails with the attempt.
 
 ## Record
 
 - Class: C
-- State: Partly fixed after 0.4.0
-- Test: `further_pause_releases_no_deferred_drain_early_and_starves_none`
+- State: Open
+- Test: `further_pause_releases_no_deferred_drain_early` (expected to fail)

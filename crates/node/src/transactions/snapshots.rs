@@ -8,12 +8,10 @@ use std::ops::Range;
 
 /// The longest pause. It ends the pause of a client that has died.
 const MAX_PAUSE_US: u64 = 8_000_000;
-/// The shortest time between two pauses, in which the longest deferred drains resume.
+/// The shortest time between two pauses, in which every key gets a `Settle` that drains.
 const MIN_GAP_US: u64 = 1_000_000;
 /// The drains that a pause has deferred are spread over this multiple of its duration. At once they would stall requests.
 const RESUMPTION_FACTOR: u64 = 2;
-/// The longest time from the end of a pause to its last drain, so that repeated pauses starve no key.
-const MAX_RESUMPTION_US: u64 = 5 * MAX_PAUSE_US;
 /// The most snapshots that a pause waits for, apart from administrators'.
 const MAX_SNAPSHOT_COUNT: usize = 1024;
 
@@ -22,28 +20,24 @@ const MAX_SNAPSHOT_COUNT: usize = 1024;
 pub(crate) struct DrainPause {
     /// The monotonic times of the latest pause, which may not have started yet.
     interval_us: Option<Range<u64>>,
-    /// The earlier pauses that may still defer a drain. The oldest is the first.
-    ended_us: Vec<Range<u64>>,
-    /// The last earlier pause, which determines the gap.
+    /// The pause before that one.
     previous_us: Option<Range<u64>>,
+    /// Whether an administrator has scheduled the latest pause.
+    is_for_admin: bool,
     /// The snapshots that have requested it, and not yet released it.
     snapshot_ids: BTreeSet<u64>,
 }
 
 impl DrainPause {
-    /// Returns whether a drain that has been due since `due_us` may be proposed. Pauses that follow each other resume
-    /// together, at the rate of a single one. Each starts with its earliest drains, which are those of the busiest keys.
+    /// Returns whether a drain that has been due since `due_us` may be proposed. Only the latest pause defers one, so
+    /// repeated pauses starve no key.
     pub fn allows_drain(&self, due_us: u64, now_us: u64) -> bool {
-        let pauses = self.ended_us.iter().chain(&self.interval_us);
-        let pauses = pauses.filter(|pause| pause.start <= now_us);
-        let Some(latest) = pauses.clone().next_back() else { return true };
-        let total_us: u64 = pauses.clone().map(|pause| pause.end - pause.start).sum();
-        let has_resumed = |own: &Range<u64>| {
-            let offset_us = total_us * (due_us - own.start) / (own.end - own.start);
-            now_us >= (latest.end + RESUMPTION_FACTOR * offset_us).min(own.end + MAX_RESUMPTION_US)
-        };
-        now_us >= latest.end
-            && pauses.clone().find(|pause| pause.contains(&due_us)).is_none_or(has_resumed)
+        let is_latest = self.is_for_admin || self.has_started(now_us);
+        let pause = if is_latest { &self.interval_us } else { &self.previous_us };
+        pause.as_ref().is_none_or(|pause| match pause.contains(&due_us) {
+            true => now_us >= pause.end + RESUMPTION_FACTOR * (due_us - pause.start),
+            false => !pause.contains(&now_us),
+        })
     }
 
     fn has_started(&self, now_us: u64) -> bool {
@@ -53,11 +47,6 @@ impl DrainPause {
     /// Joins the latest pause, or else schedules one. Returns the time until it starts.
     pub fn request_pause(&mut self, snapshot_id: u64, is_admin: bool, now_us: u64) -> u64 {
         if let Some(ended) = self.interval_us.take_if(|interval| interval.end <= now_us) {
-            self.ended_us.push(ended.clone());
-            let is_deferring = |pause: &&Range<u64>| {
-                !pause.is_empty() && !self.allows_drain(pause.end - 1, now_us)
-            };
-            self.ended_us = self.ended_us.iter().filter(is_deferring).cloned().collect();
             self.previous_us = Some(ended);
             self.snapshot_ids.clear();
         }
@@ -70,6 +59,7 @@ impl DrainPause {
                 };
                 let start_us = self.previous_us.as_ref().map_or(0, get_gap_end_us).max(now_us);
                 self.interval_us = Some(start_us..start_us + MAX_PAUSE_US);
+                self.is_for_admin = is_admin;
                 start_us
             }
         };
@@ -121,18 +111,28 @@ mod tests {
     }
 
     #[test]
-    fn further_pause_releases_no_deferred_drain_early_and_starves_none() {
-        let count_drains = |pause: &DrainPause, now_s| {
-            (0..8).filter(|due_s| pause.allows_drain(due_s * SECOND_US, now_s * SECOND_US)).count()
-        };
+    fn repeated_pauses_postpone_no_earlier_drain() {
+        let mut pause = DrainPause::default();
+        for start_s in (0..40).step_by(3) {
+            assert_eq!(pause.request_pause(start_s, true, start_s * SECOND_US), 0);
+            let end_us = (start_s + 2) * SECOND_US;
+            pause.release_pause(start_s, end_us);
+            // Without a further pause, each of these drains would have resumed by `end_us`.
+            for due_s in (1..start_s).step_by(3) {
+                assert!(pause.allows_drain(due_s * SECOND_US, end_us), "due_s {due_s}");
+            }
+        }
+    }
+
+    /// An expected failure: only the latest pause defers drains.
+    #[test]
+    #[should_panic(expected = "the drain has resumed early")]
+    fn further_pause_releases_no_deferred_drain_early() {
         let mut pause = DrainPause::default();
         pause.request_pause(1, true, 0);
-        assert_eq!(pause.request_pause(1, true, 8 * SECOND_US), SECOND_US);
-        assert_eq!([8, 10].map(|now_s| count_drains(&pause, now_s)), [1, 0]);
-        pause.release_pause(1, 13 * SECOND_US);
-        assert_eq!([13, 16, 33, 34].map(|now_s| count_drains(&pause, now_s)), [1, 2, 7, 8]);
-        (13..=49).for_each(|now_s| _ = pause.request_pause(now_s, true, now_s * SECOND_US));
-        assert_eq!(count_drains(&pause, 49), 8);
+        assert!(!pause.allows_drain(7 * SECOND_US, 8 * SECOND_US));
+        pause.request_pause(1, true, 8 * SECOND_US);
+        assert!(!pause.allows_drain(7 * SECOND_US, 8 * SECOND_US), "the drain has resumed early");
     }
 
     #[test]
