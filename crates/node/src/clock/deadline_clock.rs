@@ -265,6 +265,7 @@ impl DeadlineClock {
             settled_at_us: probed_at_us.saturating_add(step.settling_ms.saturating_mul(1000)),
             is_restored: false,
         };
+        self.raise_preceding_restored_times(time);
         for known in &mut self.earlier_times {
             if known.is_restored
                 && known.last_start_ms.abs_diff(time.last_start_ms) <= STEP_DURATION_MS
@@ -275,6 +276,33 @@ impl DeadlineClock {
         }
         if self.first_passed_ms.is_none_or(|first_ms| first_ms > time.last_start_ms) {
             self.adopt_earlier_time(time);
+        }
+    }
+
+    /// Raises the restored times before the last step in a peer's merged `report` to the offset of `report`.
+    ///
+    /// That offset is too high for a step that the peer lacks. A revert during a reboot lowers each restored `offset_ms`
+    /// and delays each `settled_at_us` by the same length, so the delay of the last step must confirm the increase.
+    fn raise_preceding_restored_times(&mut self, report: EarlierTime) {
+        let restored_times = self.earlier_times.iter().filter(|time| time.is_restored);
+        let delays_ms = (restored_times.clone())
+            .filter(|time| time.last_start_ms.abs_diff(report.last_start_ms) <= STEP_DURATION_MS)
+            .map(|time| time.settled_at_us.saturating_sub(report.settled_at_us) / 1000);
+        let increases_ms = restored_times
+            .filter(|time| {
+                time.last_start_ms.saturating_add(STEP_DURATION_MS) < report.last_start_ms
+            })
+            .map(|time| report.offset_ms.saturating_sub(time.offset_ms).max(0) as u64);
+        let Some((delay_ms, increase_ms)) = delays_ms.min().zip(increases_ms.max()) else { return };
+        if increase_ms <= MAX_ROUND_TRIP_MS as u64 || increase_ms > delay_ms + STEP_DURATION_MS {
+            return;
+        }
+        for time in self.earlier_times.iter_mut().filter(|time| time.is_restored) {
+            // A later report must not use the same delay again.
+            time.settled_at_us = time.settled_at_us.saturating_sub(increase_ms * 1000);
+            if time.last_start_ms < report.last_start_ms {
+                time.offset_ms = time.offset_ms.max(report.offset_ms);
+            }
         }
     }
 
@@ -727,8 +755,57 @@ mod tests {
         let mut clock = restart_clock(&peer, "second");
         read_clocks(&mut peer, 39_000, &[0; 3]);
         read_clocks(&mut clock, 39_000, &[0; 3]);
+        report_step(&peer, &mut clock);
+        assert_true_remaining_time(&mut clock, 0);
+    }
+
+    /// Returns a peer that has seen steps to 18 s at 2 s and to 36 s at 6 s, and a node that has rebooted with the steps
+    /// from `saved_at_ms`. Both have read an error of `error_ms` at 39 s.
+    fn reboot_during_two_steps(saved_at_ms: u64, error_ms: u64) -> [DeadlineClock; 2] {
+        let (mut peer, mut clock) = (create_stepped_clock(18_000), DeadlineClock::default());
+        for (now_ms, step_ms) in [(2_000, 18_000), (6_000, 36_000)] {
+            read_clocks(&mut peer, now_ms, &[step_ms; 3]);
+            if now_ms == saved_at_ms {
+                clock.restore_steps(&peer.find_steps_to_save(&[], now_ms * 1000).unwrap());
+            }
+        }
+        read_clocks(&mut peer, 39_000, &[error_ms; 3]);
+        read_clocks(&mut clock, 39_000, &[error_ms; 3]);
+        [peer, clock]
+    }
+
+    /// Passes the step that `peer` reports at 39 s to `clock`.
+    fn report_step(peer: &DeadlineClock, clock: &mut DeadlineClock) {
         let now_us = 39_000_000;
         clock.record_unsettled_step(peer.find_unsettled_step(now_us).unwrap(), now_us, now_us);
+    }
+
+    #[test]
+    fn peer_that_has_seen_a_revert_ends_two_steps_of_a_rebooted_node() {
+        for error_ms in [0, 18_000, 36_000] {
+            let [peer, mut clock] = reboot_during_two_steps(6_000, error_ms);
+            report_step(&peer, &mut clock);
+            assert_true_remaining_time(&mut clock, error_ms);
+        }
+    }
+
+    #[test]
+    fn peer_that_lacks_the_first_step_does_not_end_it_on_a_rebooted_node() {
+        for error_ms in [18_000, 36_000] {
+            let [mut peer, mut clock] = reboot_during_two_steps(6_000, error_ms);
+            report_step(&peer, &mut clock);
+            peer.earlier_times.pop_front();
+            report_step(&peer, &mut clock);
+            assert_true_remaining_time(&mut clock, error_ms);
+        }
+    }
+
+    /// A known issue: the peer's report does not show that it includes the saved step.
+    #[test]
+    #[should_panic(expected = "wrong remaining time")]
+    fn remaining_time_ignores_a_further_step_and_a_revert_during_a_reboot() {
+        let [peer, mut clock] = reboot_during_two_steps(2_000, 0);
+        report_step(&peer, &mut clock);
         assert_true_remaining_time(&mut clock, 0);
     }
 
