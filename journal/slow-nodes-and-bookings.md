@@ -78,7 +78,7 @@ request's arrival still advances it. The mutant `request-takes-its-stamp-from-be
 | Without 4: two growing stalls of 150 ms make a node slow at once | 130 | 275 | 6,336 |
 | Without 5: a node that has stopped voting gets no votes | 271 | 342 | 352 |
 
-- **4.** Its first version made a node leave while three of five were short of CPU time. It now needs three quarters of the peers below a delay of 30 ms.
+- **4** is [undone](where-the-time-goes.md#a-rule-that-was-undone), so today's code is the row without it. Its first version made a node leave while three of five were short of CPU time. It now needs three quarters of the peers below a delay of 30 ms.
 - **5.** The node was no sender any more, so three members each sent it the votes of its own range. It got about 700 KB/s.
 - **6. While a node is slow, stalls of 30 ms keep it slow.** At 8,400 bookings/s on processes, a node with a quota of 20% left without a failure. It returned after 10 s, and 21% of the next 12 s failed.
 - **7. A starved origin sheds as `Saturated`.** By itself that had not helped, and with all nodes shedding it also failed single-key requests, whose client window it closes. So it needs idle peers.
@@ -100,7 +100,7 @@ on starved nodes. It would let a lane's timestamps decrease, which local reads a
 ## What remains
 
 - **The p99 is within 15% of the single writes' only beside one node with regular pauses.** Random pauses give 22%, and three such nodes 41%. A booking waits for two ranges, and so meets the
-  longer of their pauses. A client of a healthy origin also waits for the paused proposer. None of this has run on separate machines yet.
+  longer of their pauses. A client of a healthy origin also waits for the paused proposer. [Separate machines](where-the-time-goes.md) miss that target too.
 - **The seconds in which a node leaves can overload the others.** At 7,000 bookings/s on processes, about 70% of the capacity, a sudden quota of 18% failed 8,839 bookings in 13 s, and none afterwards.
   A pause of 6 s failed 125 of 140,000, and a kill none. Each is one run. The nodes' CPU use rose from 3.0 to between 3.9 and 4.5 cores for about 10 s; the source of that work was not traced.
 - In the simulator's test, 34 bookings at the slow node time out before it has left, and 6 elsewhere are refused for a stalled key.

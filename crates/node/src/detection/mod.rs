@@ -43,8 +43,6 @@ const STALL_PROBE_INTERVAL_US: u64 = 20_000;
 
 /// A peer above this processing delay is short of CPU time too, although its stalls may be too short for a notice.
 const STALLING_DELAY_MS: u16 = 60;
-/// The same for a decision after only two stalls, which precedes the notices of the peers.
-const BUSY_DELAY_MS: u16 = 30;
 
 /// The timeouts that need a report grow by this multiple of a processing delay above [`NORMAL_DELAY_US`]. Under overload
 /// a node's cycles lengthen suddenly, and a needless switch would add to the load.
@@ -293,12 +291,12 @@ impl FailureDetector {
     /// Updates [`NodeContext::is_slow`], tells the peers, and returns whether it has changed.
     fn update_own_speed(&mut self, context: &mut NodeContext) -> bool {
         // On a machine that is short of CPU time or has a busy disk, all nodes stall.
-        let is_exception = |max_delay_ms| {
+        let is_exception = || {
             let is_stalling = |node| {
                 let peer = context.links.find_peer(node);
                 let delay_ms =
                     peer.and_then(|peer| peer.find_processing_delay_ms(context.get_time_us()));
-                delay_ms > Some(max_delay_ms)
+                delay_ms > Some(STALLING_DELAY_MS)
                     || self.peers.get(&node).is_some_and(PeerSilence::is_stalling)
             };
             let stalling_count =
@@ -306,8 +304,7 @@ impl FailureDetector {
             let peer_count = iter_range_peers(context).count();
             peer_count > 0 && 4 * stalling_count <= peer_count
         };
-        self.stall_meter.detect_growing_stalls(|| is_exception(BUSY_DELAY_MS));
-        self.stall_meter.update_backoff(context.get_time_us(), || is_exception(STALLING_DELAY_MS));
+        self.stall_meter.update_backoff(context.get_time_us(), is_exception);
         if let Some(notice) = self.stall_meter.take_notice(context.get_time_us()) {
             let message = DetectionMessage::Stalls(context.get_boot(), notice);
             self.outbox.extend(iter_range_peers(context).map(|node| (node, message.clone())));

@@ -34,8 +34,6 @@ const MAX_SERIES_GAP_US: u64 = 2_000_000;
 #[derive(Debug, Default)]
 pub(super) struct StallMeter {
     excess_us: u64,
-    /// Those of the last two intervals.
-    last_stalls_us: [u64; 2],
     /// As of the last [`Self::update_backoff`].
     was_slow: bool,
     backoff_us: u64,
@@ -54,7 +52,6 @@ impl StallMeter {
 
     /// Records `elapsed_us` between two flushes, in which the node did not run for `stall_us`.
     pub fn record_interval(&mut self, elapsed_us: u64, stall_us: u64, has_slow_sync: bool) {
-        self.last_stalls_us = [self.last_stalls_us[1], stall_us];
         let stall_us = match stall_us {
             _ if has_slow_sync => elapsed_us,
             MIN_STALL_US.. => stall_us,
@@ -65,15 +62,6 @@ impl StallMeter {
         let tolerated_us = (elapsed_us - stall_us + counted_us) * TOLERATED_PERCENT / 100;
         self.excess_us =
             (self.excess_us + counted_us).saturating_sub(tolerated_us).min(SLOW_EXCESS_US);
-    }
-
-    /// Skips the accumulation of stalls if the node falls behind, and `has_idle_peers`. Each cycle takes all input, so after
-    /// one that stalls even longer than its predecessor, every later one would delay the node's ranges for longer.
-    pub fn detect_growing_stalls(&mut self, has_idle_peers: impl FnOnce() -> bool) {
-        let [previous_us, last_us] = self.last_stalls_us;
-        if (MIN_STALL_US..last_us).contains(&previous_us) && has_idle_peers() {
-            self.excess_us = SLOW_EXCESS_US;
-        }
     }
 
     pub fn record_stalled_sync(&mut self) {
@@ -140,19 +128,6 @@ mod tests {
             meter.is_slow(now_us)
         };
         (start_us..).step_by(400_000).find(is_slow_at).unwrap()
-    }
-
-    #[test]
-    fn consecutive_stalls_make_a_node_slow_at_once_only_if_they_grow() {
-        let is_slow_after = |stalls_ms: &[u64]| {
-            let mut meter = StallMeter::default();
-            stalls_ms.iter().for_each(|ms| meter.record_interval(1_200 * ms, 1_000 * ms, false));
-            meter.detect_growing_stalls(|| true);
-            meter.update_backoff(1, || true);
-            meter.is_slow(1)
-        };
-        let series_ms: [&[u64]; 4] = [&[160, 200], &[100, 200], &[160, 0, 200], &[900, 200]];
-        assert_eq!(series_ms.map(is_slow_after), [true, false, false, false]);
     }
 
     #[test]
