@@ -10,8 +10,8 @@ A star marks an open bug without a test that is expected to fail.
 
 | Group | Fixed | Open after an attempt | Not tried |
 |---|---|---|---|
-| Backups, restores and salvage | All 7 known ones, and 8 new ones. The merge of request records has unit tests only; its seeds were not replayed. | [A salvage of different moments](bugs/salvage/salvage-splits-transactions.md) is refused, but keeps partial transactions under `--accept-data-loss`; [the proof that no repair exists](one-history.md) is unchecked. [A restore on a link that slows](bugs/backups/restore-fails-when-link-slows.md)\*. | Histories and restores wholly below version 6\* |
-| Deadlines | The 5 known rows, apart from the cases beside them; 12 new ones | [An early deadline right after a suspension](bugs/expiry/condition-compares-early-deadline.md), and [a clock's correction while all machines reboot](bugs/expiry/clock-correction-during-restart.md) (wrong answers; the latter's late expiry is a regression). [A copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md)\*. [The first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md) (regression). | Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md), or a [reverted one](bugs/expiry/reverted-backward-step-delays-expiry.md) (regression). |
+| Backups, restores and salvage | All 7 known ones, and 9 new ones. The merge of request records has unit tests only; its seeds were not replayed. | [A salvage of different moments](bugs/salvage/salvage-splits-transactions.md) is refused, but keeps partial transactions under `--accept-data-loss`; [the proof that no repair exists](one-history.md) is unchecked. [A restore on a link that slows](bugs/backups/restore-fails-when-link-slows.md)\*. | Histories and restores wholly below version 6\* |
+| Deadlines | The 5 known rows, apart from the cases beside them; 13 new ones | [An early deadline right after a suspension](bugs/expiry/condition-compares-early-deadline.md), and [a clock's correction while all machines reboot](bugs/expiry/clock-correction-during-restart.md) (wrong answers; the latter's late expiry is a regression). [A copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md)\*. [The first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md) (regression). | Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md), or a [reverted one](bugs/expiry/reverted-backward-step-delays-expiry.md) (regression). |
 | Scripts and `MULTI` | All 6 known ones, and 2 new ones | [A failed `WATCH` of redis-py 4](bugs/redis/failed-watch-aborts-later-transaction.md) | |
 | Scripts under `ONCE` | All 7 known ones, and 3 new ones | A `TTL`'s bytes in records from below version 6\*. [`EXECABORT` under differing settings](bugs/redis/resent-exec-gets-execabort.md)\*. | |
 | Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 8 new ones | [go-redis before 9](bugs/redis/go-redis-resends-long-pipeline.md), or [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md) (double execution; [a guard for version 8 broke other clients](bugs/redis/lower-case-guard-breaks-other-clients.md), and was undone). The remaining guard refuses one configuration of ioredis (regression). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md)\*. | [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md) |
@@ -19,10 +19,12 @@ A star marks an open bug without a test that is expected to fail.
 | Security | All 5 known rows, and 2 new ones | | |
 | Watches | Both known causes of skipped versions, 4 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s\* | A watch of all keys at the peak\*. Python's watch stays on a cut-off node (not rerun)\*. |
 | Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 7 new ones | [A needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code. [Reads on a disk without room for a snapshot](bugs/disk-and-memory/reads-fill-log-of-full-disk.md)\*. | [A bulk load refuses reads of several keys](bugs/disk-and-memory/bulk-load-refuses-multi-key-reads.md)\* (regression) |
-| Waits of transactions | The hot keys' backlog, the spreading stall, [sold-out legs](sold-out-chains.md), [a sudden rise](bugs/overload/sudden-rise-fails-bookings.md) and the strict pin; 2 new ones | [Twelve keys beyond the capacity](transaction-stalls.md)\*. [Late mass expiries](bugs/expiry/hold-expiries-fail-bookings-or-lag.md)\*. [Backups above 70% of the capacity](bugs/backups/further-pause-releases-all-drains.md)\*. [Fewer conditional transactions on two hot keys](bugs/transactions/lower-chain-throughput.md)\* (regression). | Large transactions under a small `max_pending_bytes`\*. Concurrent transactions on one Redis connection\*. |
-| Failover of transactions | Cut links, long outages and dead relays; 3 new ones | [A node that suddenly slows at 70% of the capacity](bugs/slow-members/slow-node-fails-bookings.md). [The large switch fails 2% of its bookings](bugs/overload/stall-counts-as-transaction-overload.md)\*. [A member that fails during a closing](bugs/consensus/recovery-names-silent-member.md)\*. | |
+| Waits of transactions | The hot keys' backlog, the spreading stall, [sold-out legs](sold-out-chains.md), [a sudden rise](bugs/overload/sudden-rise-fails-bookings.md) and the strict pin; 2 new ones | [Beyond the capacity, failures outlast the load](where-the-time-goes.md#the-limits-now)\*, and the latency is higher than before (regression). [Late mass expiries](bugs/expiry/hold-expiries-fail-bookings-or-lag.md)\*. [Backups above 70% of the capacity](bugs/backups/further-pause-releases-all-drains.md) (the fix delayed watches, and was undone). [Fewer conditional transactions on two hot keys](bugs/transactions/lower-chain-throughput.md)\* (regression). | Large transactions under a small `max_pending_bytes`\*. Concurrent transactions on one Redis connection\*. |
+| Failover of transactions | Cut links, long outages and dead relays; 3 new ones | [A node with half of the CPU time that it needs](bugs/slow-members/slow-node-fails-bookings.md); its earlier exit was undone, because its return stalls its ranges\*. [The large switch fails 2% of its bookings](bugs/overload/stall-counts-as-transaction-overload.md)\*. [A member that fails during a closing](bugs/consensus/recovery-names-silent-member.md)\*. | |
 | Damaged logs | A start that refused a mixed image, and [a segment of another log](bugs/storage/segment-of-erased-log.md) | | |
 | Other stalls, other promises, and the tests' faults | Format 5 is recorded | | All the rest, including the scripts of `tests/known_issues` that cannot fail |
+
+[Where the time goes](where-the-time-goes.md) has the speed targets since 0.4.0, each with its measurement, and the limits at full size.
 
 ## Consensus
 

@@ -72,3 +72,34 @@ Nobody has reproduced these.
 - `remove_old_chains` counts a chain with missing files among the kept ones. An import in the other `--overwrite` mode leaves the first mode's checkpoint.
 - One outlying measurement of chronyd may disable local reads for hours at long polling intervals.
 - The hook timer of scripts calls `lua_sethook` from another thread, which is formally a data race.
+
+## Of the speed work, and the fixes beside it
+
+| Changes | What held | Finds | Of them regressions |
+|---|---|---|---|
+| Log segments, watches, deadlines and the Redis guard | 284 restarts with 37 upgrades and 31 downgrades; 100,000 recorded requests; 287,000 watch events under faults | 6 | 3 |
+| Failure detection, pacing, chains and large values | 13 recorded rounds with 172,295 requests; 3,232 additions under 58 faults, each applied once | 2 | 2 |
+| Admission, slow nodes, expiries, cheaper parts and the second fixes of clocks | 21 recorded rounds with 303,000 requests, seven of them through an upgrade | 2 | 2 |
+
+No independent test has run the fix of two clock steps, the salvage of an origin without its proposal, the last change of the keys' limit, or the two undos: of the shared resumption of pauses, and of the early exit of a slow node.
+
+| Test | Verdict | Since then |
+|---|---|---|
+| `LimitBulkChannel` | Slightly weaker: its end resets the connections, so no test drains that backlog | Unchanged |
+| `queued_parts_cause_no_further_attempt` | Narrower: no deep queue on one key | Covers one again, with additions; not checked again |
+| `transaction_chains.rs` | Weaker than its first form | The limits are back, except in `alignment_of_cancellations_*`, which keeps 350 and 2,000 ms; not checked again |
+| The majority that is cut off, in `transaction_overload.rs` | Not equivalent | The original is back beside it, and is still expected to fail: 1 of 4,202 bookings |
+| The other tests of `transaction_overload.rs` | Narrower: splits by load are off | Open |
+| `schedule.rs` | Weaker: 20 cycles after a pause, instead of one | Open |
+| The tests of go-redis 8 and ioredis 6 | Expected failures again, since their fix was undone | |
+| The test of a node with half of its CPU time | Loosened by its author before it was merged | An expected failure; not checked |
+| `.ci/setup/upgrade`, the simulator's `upgrade.rs` and `families/transactions.rs`, the deletion of `unknown_write_has_expired_id.py`, and all others | As strict | |
+
+Leads:
+
+- A copy of a directory from between a proposal and its commit still loses that write under a false `--latest-directories`. The simulator passes that option after single rollbacks, so a seed can fail that way.
+- `three_times_the_capacity_keeps_the_goodput` exceeds its latency limit with about a third of other seeds.
+- A follower never times out a copy whose live donor's bulk channel is stuck.
+- Under a strict `leaderless` pin, the p99 was above 3 s for 11 s after a kill.
+- One of two runs of watches on six nodes had gaps, probably from moves, which were not logged.
+- A counter addition in the store took 1.7 to 1.8 µs instead of 1.1 to 1.5 once large values were kept apart, on a busy machine.

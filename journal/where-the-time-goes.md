@@ -76,3 +76,95 @@ Every run passed the check. The load rises in steps, without a ramp.
 
 One slow machine answered 100 bookings/s and shed 900/s for 30 s, while its eight neighbors had room: the client retried an overloaded booking on the same node.
 The cluster cost 103 core-hours.
+
+## After the changes
+
+Another 45 machines, one run of each workload, with `--skip-load`. Night, day and opening are `0fc4df97` with `--time-scale 0.5`. The multi-leg opening is the final code, `d39c18c1`, without link-time optimization;
+earlier runs had sold out many legs, so 76% of its bookings were rejected, against 50% above. The data was on the root disk, whose syncs were about 0.9 ms faster than those of the disk above. Every check passed.
+**The two tables are not a comparison**: the hosts differ more than the builds. [The alternating runs](#alternating-with-040) are one.
+
+| | Night | Day | Opening | Multi-leg opening |
+|---|---|---|---|---|
+| Write p50 | 137, 207, 205, 221, 219 | 147, 217, 208, 231, 226 | 159, 216, 218, 233, 228 | Bookings: 265, 306, 317, 330, 297 |
+| **Write p99** | 229, 259, 330, 343, 282 | 252, 269, 434, 320, 320 | **259, 266, 453, 341, 318** | Bookings: **460, 612, 536, 647, 424** |
+| The worst region's, over the limit | 1.6 | 2.0 | 2.05 | 2.9 |
+| Failed requests | 0 | 0 | 0 | 0 |
+| The generators' own lag at p99 | 0, 10, 1, 1, 11 | 1, 10, 2, 2, 2 | 1, 10, 4, 2, 2 | 1, 26, 3, 3, 3 |
+| *The median machine / 90% / the last* | | | | |
+| Mean write at the node | 207 / 229 / 256 | 207 / 239 / 290 | 214 / 241 / 315 | 246 / 277 / 331 |
+| Computing: user mode, % of a core | 11 / 18 / 31 | 25 / 34 / 45 | 31 / 40 / 56 | 56 / 76 / 94 |
+| Sending, syncing and waking: the kernel, % of a core | 9 / 18 / 23 | 16 / 24 / 26 | 18 / 24 / 26 | 17 / 25 / 27 |
+| Sent, MB/s | 0.7 / 2.5 / 2.8 | 3.4 / 3.4 / 3.5 | 3.6 / 3.7 / 3.9 | 5.7 / 6.6 / 7.5 |
+| On disk: the log is syncing, % | 17 / 46 / 53 | 19 / 40 / 52 | 19 / 34 / 53 | 14 / 25 / 28 |
+| Mean sync | 1.2 / 5.1 / 13 | 1.7 / 5.6 / 15 | 1.8 / 6.2 / 14 | 1.7 / 3.9 / 5.7 |
+| Waiting for a CPU: the node's threads, % of a core | 1 / 20 / 85 | 10 / 55 / 101 | 16 / 68 / 127 | 26 / 66 / 101 |
+| Withheld by the host, % of a core | 36 / 199 / 235 | 60 / 186 / 246 | 68 / 210 / 260 | 56 / 134 / 160 |
+| Waiting for input: the machine is idle, % of a core, of 400 | 307 / 357 / 369 | 234 / 318 / 332 | 208 / 295 / 323 | 199 / 237 / 275 |
+| Resident MiB | 1,529 / 1,632 / 1,713 | 1,650 / 1,707 / 1,756 | 1,716 / 1,782 / 1,810 | 1,613 / 1,926 / 1,980 |
+
+The last ones are still the slower machines: the correlation with the withheld time is 0.59 and 0.60. In the multi-leg opening the count of writes now correlates as much, 0.61. No origin shed an attempt, but 4.6% of the bookings had a late part, twice as many as before.
+
+### Alternating with 0.4.0
+
+`workloads/separate-machines/both-openings.toml` on 60 million keys, with a restart of all nodes before each run, in the order of the columns. `0fc4df97` still had [the rule that was undone](#a-rule-that-was-undone); it did not fire in these runs.
+
+| Three runs | `0fc4df97` | With `flush_interval_us = 6000` | `3dec1cb9` |
+|---|---|---|---|
+| Single keys: write p99 of the median region | 268, 305, 334 | 315, 336, 302 | 359, 344, 306 |
+| Of the worst region | 394, 412, 503 | 520, 430, 466 | 524, 449, 472 |
+| Cores | 17.4, 18.5, 19.0 | 22.2, 21.9, 23.0 | 22.3, 22.4, 22.4 |
+| Bookings: p99 of the median region | 547, 726, 715 | 526, 633, 494 | 681, 500, 632 |
+| Of the worst region | 788, 1,069, 1,270 | 1,067, 1,108, 996 | failed, 4,131, failed |
+| Failed bookings, of 450,000 | 0, 0, 0 | 0, 0, 0 | 1,057, 782, 3,786 |
+| Cores | 28.0, 26.7, 27.9 | 29.6, 29.7, 31.2 | 31.4, 30.8, 31.9 |
+| Cores withheld from the 45 machines: single keys; bookings | 27, 34, 32; 37, 35, 37 | 44, 31, 30; 38, 38, 34 | 45, 36, 34; 45, 35, 36 |
+
+The gain is the worst region's bookings, and 12 to 18% of the CPU time. The single keys' p99 has not changed beyond the noise. [The longer interval](interval-by-load.md) may cost the median region's bookings about 100 ms; three runs do not resolve that.
+
+An earlier pair, which loaded the keys and so had every result checked, was unfair, because only `0fc4df97` had the slower disk. The worst region's p99 was 457 against 381, and that of its bookings 1,616 against 572; a node of `0fc4df97` stopped voting.
+Runs whose generators missed their start time, which I had set too close, were discarded.
+
+### A rule that was undone
+
+`0fc4df97` made a node stop voting after two growing stalls. That had ended the failures in the simulator and on ten local nodes. Here it fired for the machine that lost 2.2 of its 4 cores: three times in the 90 s of the multi-leg opening.
+Around its returns the other members of its ranges timed out 56,000 requests. The bookings' p99 was **3.7 to 3.8 s in every region**, and 6,457 writes and 40,050 reads failed. At `a7e5770d` and `3dec1cb9` no node left in six runs with bookings.
+Without the rule, no node left in the multi-leg opening above. That is one run, on calmer hosts, so it supports the cause without proving it.
+
+### The limits now
+
+Failed writes in `booking-limits.toml`, in the phase and then in the 6 s at the peak's rate that follow it. One run each; the last two columns had the same machines.
+
+| Phase | `a7e5770d` | `0fc4df97` | `d39c18c1` |
+|---|---|---|---|
+| 45,000 bookings/s | 3.5%; 1.4% | 3 bookings; 0 | 0; 0 |
+| 90,000/s | 26%; 7.1% | 13%; 0.2% | 16%; 2.6% |
+| 180,000/s | 48%; 4.1% | 50%; 5.5% | 46%; 4.0% |
+| 22,500/s of twelve keys | 37%; 8.5% | 29%; **46%** | **50%**; 9.6% |
+| 10,000/s on 24 shared legs | 13%; 7.3% | **45%; 48%** | 0.3%; 0 |
+| Reads of 20 keys beside the peak | 0.8%; 0 | **72%; 19%** | 0; 0 |
+| Abandoned holds beside the peak; then 12 s | 2.1%; 0.2% | 0.3%; 1.0% | 0.01%; 2 bookings |
+| Times that a node stopped voting | 0 | 6 | 3 |
+
+- The capacity is about 90,000 bookings/s, or 11,000 to 16,000 of twelve keys. **Beyond it the latency is now worse**: at 180,000/s the regions' p50 is 2.1 s or more, where two regions had 0.6 s. Failures outlast the load by more than 2 s. Both are open bugs.
+- The rush of holds raises the bookings' p99 to between 1.1 and 2.8 s, and their median return is 4 s late.
+- A kill, a pause and a node that is stopped for 75 of every 100 ms failed no booking at `0fc4df97`, against 3,638. Their worst seconds were 1,065, 2,453 and 1,660, so the pause was worse than before.
+
+## One machine, alternating with 0.4.0
+
+45 nodes and the generator on 32 virtual AMD EPYC CPUs that ran nothing else, with thin link-time optimization, `--max-keys 1000000`, and the commands of [the manual](../docs/performance.md). Every check passed.
+The host withheld 2, **848** and 2 CPU seconds in the runs of 0.4.0, and **281**, 55 and 1 in those of `0fc4df97`; a run took 150 s.
+
+| | Limit | `3dec1cb9` | `0fc4df97` | Target | Result, and what stands in the way |
+|---|---|---|---|---|---|
+| Single keys: write p99 | 217 | 238, 1,202 with 1,337 failures, 236 | 237, 243, 250 | 230 | **Missed**, and up to 14 ms worse. [A write waits for three cycles](interval-by-load.md#what-stands-in-the-way); 229 ms took 11.6 cores even with the logs in memory. |
+| Cores | 3 to 5 | 15.2, 12.4, 14.4 | 11.7, 12.7, 11.8 | 9 | **Missed**. A cycle costs 0.8 to 1.1 ms whatever it carries, and the profile is flat. |
+| Bookings' p99 | 217 | 413, failed with 67,189 failures, 296 | 399, 334, 348 | 260 | **Missed**. The generator itself lagged by 39 to 115 ms at p99 on the shared CPUs. |
+| Cores | | 21.1, 19.4, 20.3 | 17.5, 17.2, 15.8 | 14 | **Missed**, as the next row |
+| µs per booking: three keys; twelve | 130; 530 | 322; 1,288 | 290; 1,169, before the merge | 260; 1,060 | **Missed**. [Each of 15 replica parts is handled four times](cost-of-a-booking.md#what-stands-in-the-way). |
+| Worst second: a kill | 460 | 622, 636, 627 | 1,210, 599, 594 | 550 | **Missed**. [A write that just misses the closing](stall-after-a-failure.md) waits for a recovery of two phases. |
+| A pause | 592 | 1,254, 1,281, 1,257 | 722, 700, 706 | 650 | **Missed** by 9%, for the same reason |
+| A region is cut off | 908 | 2,099, 1,762, 1,996 | 1,437, 955, 925 | 1,000 | Met in the two calmer runs |
+| The 3.6 s of day before the opening: write p99 | | 233, 403, 233 | 405, 262, 425 | | It follows the switches after the load: 0, 0, 111 against 534, 194, 887. [Both builds have had both results](interval-by-load.md#the-short-day-phase-is-no-regression). |
+| Separate machines: the worst region's bookings over its single keys | 1.02 | | 2.0, 2.6, 2.5; no failure | 1.15; none | **Missed**, except for the failures. A booking meets the longest pause among its ranges' proposers, and [detours cost more than they save](slow-nodes-and-bookings.md). |
+
+On one machine the bookings, and on separate machines the single keys, are within twice the limit in most runs. The bookings on separate machines are not, while hosts withhold a fifth of the CPU time, and over half from the slowest machines.
