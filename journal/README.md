@@ -19,7 +19,7 @@ A star marks an open bug without a test that is expected to fail.
 | Security | All 5 known rows, and 2 new ones | | |
 | Watches | Both known causes of skipped versions, 4 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s\* | A watch of all keys at the peak\*. Python's watch stays on a cut-off node (not rerun)\*. |
 | Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 7 new ones | [A needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code. [Reads on a disk without room for a snapshot](bugs/disk-and-memory/reads-fill-log-of-full-disk.md)\*. | [A bulk load refuses reads of several keys](bugs/disk-and-memory/bulk-load-refuses-multi-key-reads.md)\* (regression) |
-| Waits of transactions | The hot keys' backlog, the spreading stall, [sold-out legs](sold-out-chains.md), [a sudden rise](bugs/overload/sudden-rise-fails-bookings.md) and the strict pin; 2 new ones | [Beyond the capacity, failures outlast the load](where-the-time-goes.md#the-limits-now)\*, and the latency is higher than before (regression). [Late mass expiries](bugs/expiry/hold-expiries-fail-bookings-or-lag.md)\*. [Backups above 70% of the capacity](bugs/backups/further-pause-releases-all-drains.md) (the fix delayed watches, and was undone). [Fewer conditional transactions on two hot keys](bugs/transactions/lower-chain-throughput.md)\* (regression). | Large transactions under a small `max_pending_bytes`\*. Concurrent transactions on one Redis connection\*. |
+| Waits of transactions | The hot keys' backlog, the spreading stall, [sold-out legs](sold-out-chains.md), [a sudden rise](bugs/overload/sudden-rise-fails-bookings.md) and the strict pin; 2 new ones | [Beyond the capacity, failures outlast the load](where-the-time-goes.md#the-limits-now)\*, and the latency is higher than before (regression). [990 nodes on 180 cores collapse under bookings](where-the-time-goes.md#bookings-through-relays)\*. [Late mass expiries](bugs/expiry/hold-expiries-fail-bookings-or-lag.md)\*. [Backups above 70% of the capacity](bugs/backups/further-pause-releases-all-drains.md) (the fix delayed watches, and was undone). [Fewer conditional transactions on two hot keys](bugs/transactions/lower-chain-throughput.md)\* (regression). | Large transactions under a small `max_pending_bytes`\*. Concurrent transactions on one Redis connection\*. |
 | Failover of transactions | Cut links, long outages and dead relays; 3 new ones | [A node with half of the CPU time that it needs](bugs/slow-members/slow-node-fails-bookings.md); its earlier exit was undone, because its return stalls its ranges\*. [The large switch fails 2% of its bookings](bugs/overload/stall-counts-as-transaction-overload.md)\*. [A member that fails during a closing](bugs/consensus/recovery-names-silent-member.md)\*. | |
 | Damaged logs | A start that refused a mixed image, and [a segment of another log](bugs/storage/segment-of-erased-log.md) | | |
 | Other stalls, other promises, and the tests' faults | Format 5 is recorded | | All the rest, including the scripts of `tests/known_issues` that cannot fail |

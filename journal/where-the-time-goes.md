@@ -149,6 +149,17 @@ Failed writes in `booking-limits.toml`, in the phase and then in the 6 s at the 
 - The rush of holds raises the bookings' p99 to between 1.1 and 2.8 s, and their median return is 4 s late.
 - A kill, a pause and a node that is stopped for 75 of every 100 ms failed no booking at `0fc4df97`, against 3,638. Their worst seconds were 1,065, 2,453 and 1,660, so the pause was worse than before.
 
+### Bookings through relays
+
+The same machines ran 7 and then 22 nodes each, at `d39c18c1` without link-time optimization. One node was killed in second 18, for 8 s. One run each:
+
+    epochkv bench opening-multi-leg --time-scale 0.3 --max-keys 200000 --rate-scale 0.3 --ranges 1575   # 315 nodes
+    epochkv bench opening-multi-leg --time-scale 0.3 --max-keys 200000 --rate-scale 0.2 --ranges 4950   # 990 nodes
+
+- **315 nodes** failed no request, and every result was checked. The bookings' p99 was 781, 791, 1,016, 984 and 1,785. The median machine was busy for 2.6 of its cores.
+- **990 nodes collapsed** at 100,000 operations/s, with 4,500 bookings/s among them. The machines were saturated: the median one was idle for 0.14 cores. 4% of Virginia's requests failed in the opening's first second, and 24 to 84% of each region's in second 25.
+  The generators had not finished a minute after the load's end, so this run has no check. That is an open bug, and it was not traced.
+
 ## One machine, alternating with 0.4.0
 
 45 nodes and the generator on 32 virtual AMD EPYC CPUs that ran nothing else, with thin link-time optimization, `--max-keys 1000000`, and the commands of [the manual](../docs/performance.md). Every check passed.
