@@ -265,9 +265,16 @@ impl NodeClient {
         snapshot_id: u64,
         is_paused: bool,
     ) -> Result<Duration, Error> {
-        let request = proto::SetDrainPauseRequest { snapshot_id, is_paused };
+        let request = proto::SetDrainPauseRequest { snapshot_id, is_paused, is_extension: false };
         let response = self.call(|mut stub| async move { stub.set_drain_pause(request).await });
         Ok(Duration::from_micros(response.await?.start_delay_us))
+    }
+
+    /// Restarts the timeout of the snapshot's running pause of draining. It has no effect without the role `admin`.
+    pub async fn extend_drain_pause(&self, snapshot_id: u64) -> Result<(), Error> {
+        let request =
+            proto::SetDrainPauseRequest { snapshot_id, is_paused: true, is_extension: true };
+        self.call(|mut stub| async move { stub.set_drain_pause(request).await }).await.map(drop)
     }
 
     /// Like [`Self::open_backup`], with what `query` selects.

@@ -10,7 +10,7 @@ use epochkv_client::{Refusal, RefusalReason};
 use epochkv_control::ConfigCommand;
 use epochkv_frontend::charged_body::compute_response_charge;
 use epochkv_frontend::listing_budget::ListingBudget;
-use epochkv_node::Node;
+use epochkv_node::{Node, PauseAction};
 use epochkv_platform::{FaultInjector, FaultRules, Grant, Role, machine};
 use epochkv_runtime::NodeHandle;
 use epochkv_runtime::machine_files::remove_move_record;
@@ -348,11 +348,18 @@ impl Admin for AdminService {
     ) -> CallResult<proto::SetDrainPauseResponse> {
         let grant = self.gate.admit_key_call(request.metadata()).await?;
         grant.require_all_keys().map_err(Refusal::from)?;
-        let proto::SetDrainPauseRequest { snapshot_id, is_paused } = request.into_inner();
+        let proto::SetDrainPauseRequest { snapshot_id, is_paused, is_extension } =
+            request.into_inner();
+        let action = match (is_paused, is_extension) {
+            (true, false) => PauseAction::Request,
+            (true, true) => PauseAction::Extend,
+            (false, _) => PauseAction::Release,
+        };
         let is_admin = grant.get_role() == Role::Admin;
-        let call = self
-            .get_node()
-            .call(move |node| node.set_drain_pause(snapshot_id, is_paused, is_admin));
+        let call = self.get_node().call(move |node| {
+            node.forward_drain_pause(snapshot_id, action, is_admin);
+            node.set_drain_pause(snapshot_id, action, is_admin)
+        });
         Ok(Response::new(proto::SetDrainPauseResponse { start_delay_us: call.await }))
     }
 }

@@ -92,6 +92,7 @@ pub use job::{Job, JobResult};
 pub use memory::SMALL_PAYLOAD_BYTES;
 pub use node::{Node, open_node, open_node_with_position_files};
 pub use range_copy::{CopyRequest, RangeCopy};
+pub use transactions::PauseAction;
 pub use watches::{
     WATCH_HEARTBEAT_INTERVAL, WatchCommand, WatchError, WatchRequest, WatchResult, WatchUpdate,
 };

@@ -6,7 +6,7 @@ use epochkv_consensus::{BootId, NodeId};
 use epochkv_control::Genesis;
 use epochkv_node::{
     Batch, Channel, ClusterVersion, ExecutionTask, FrameError, Job, JobResult, Node, OutgoingFrame,
-    Outputs, Refusal, Request, Response, SnapshotWorker, Storage, Time,
+    Outputs, PauseAction, Refusal, Request, Response, SnapshotWorker, Storage, Time,
 };
 
 use crate::cpu::InputQueue;
@@ -31,7 +31,7 @@ pub(crate) enum Input {
     JobResult(Box<JobResult>),
     Initialize(Box<Genesis>),
     DeclareLost(NodeId),
-    /// The arguments of an administrator's `Node::set_drain_pause`.
+    /// The ID of an administrator's snapshot, and whether it requests a pause or releases it.
     DrainPause(u64, bool),
     DiskFull(bool),
     PeerExit(NodeId),
@@ -106,7 +106,10 @@ impl Process {
             }
             Input::Initialize(genesis) => self.node.initialize(&genesis)?,
             Input::DeclareLost(node) => self.node.declare_lost(node),
-            Input::DrainPause(id, is_paused) => _ = self.node.set_drain_pause(id, is_paused, true),
+            Input::DrainPause(id, is_paused) => {
+                let action = if is_paused { PauseAction::Request } else { PauseAction::Release };
+                self.node.set_drain_pause(id, action, true);
+            }
             Input::PeerExit(peer) => self.node.handle_peer_exit(peer),
             Input::DiskFull(is_full) => self.node.set_disk_full(is_full),
             Input::ResidentMemory(bytes, limit_bytes) => {

@@ -4,6 +4,7 @@ mod chain;
 mod chain_merge;
 mod create;
 mod destination;
+mod drain_pause;
 mod id_removal;
 mod id_reopening;
 mod location;

@@ -5,7 +5,8 @@
 //! confirms its copy with a majority, and the copy's own interval says which keys it covers.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use epochkv_api::{KeyInterval, NodeId, NodeInfo, Route};
@@ -13,11 +14,15 @@ use epochkv_client::{AdminClient, BackupStream, CopyQuery, NodeClient, Refusal, 
 use epochkv_kv::SelectionQuery;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{Error, ProgressReporter, Result};
 
 const MAX_CONCURRENT_COPY_COUNT: usize = 64;
+/// A node's limit of concurrent HTTP/2 streams.
+const MAX_CALLS_PER_CONNECTION: usize = 1024;
+/// More calls would only wait for each other, until they are hedged or time out.
+const MAX_OPENING_COPY_COUNT: usize = 4 * MAX_CALLS_PER_CONNECTION;
 const OVERLOAD_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -63,17 +68,36 @@ pub(super) enum CopyPace<'a> {
 pub(super) struct RangeReader<'a> {
     admin: &'a AdminClient,
     sources: Sources,
+    opened_count: Arc<AtomicU64>,
 }
 
 impl<'a> RangeReader<'a> {
     pub async fn new(admin: &'a AdminClient) -> Result<Self> {
         let directory = admin.get_directory().await?;
         let nodes = directory.iter_nodes().map(|entry| &entry.info);
-        Ok(Self { admin, sources: Sources::new(admin, nodes, directory.iter_routes()) })
+        let sources = Sources::new(admin, nodes, directory.iter_routes());
+        Ok(Self { admin, sources, opened_count: Arc::default() })
     }
 
-    pub fn list_nodes(&self) -> Vec<NodeClient> {
-        self.sources.nodes.values().map(|source| source.client.clone()).collect()
+    /// Returns a client for each node, which does not share the connection of the copies.
+    pub fn connect_nodes(&self) -> Result<Vec<NodeClient>> {
+        let admin = AdminClient::new(self.admin.get_options().clone())?;
+        let addresses = self.sources.nodes.values().map(|source| source.client.get_address());
+        Ok(addresses.map(|address| admin.get_node(address)).collect())
+    }
+
+    /// Returns the count of the copies that have opened, which later calls raise.
+    pub fn get_opened_count(&self) -> Arc<AtomicU64> {
+        self.opened_count.clone()
+    }
+
+    /// Replaces the routes and nodes. The endpoint may be cut off, and a split or a move may be in no directory yet,
+    /// because the configuration log has no majority. The replicas themselves know their epochs.
+    pub async fn refresh_sources(&mut self) -> Result<()> {
+        let survey = self.admin.survey_cluster().await?;
+        let nodes = survey.nodes.iter().flat_map(|node| &node.status).map(|status| &status.info);
+        self.sources = Sources::new(self.admin, nodes, survey.iter_key_routes());
+        Ok(())
     }
 
     /// Like [`read_interval_copies`]. Each interval that `create_query` and `read_copy` get is within one of `intervals`.
@@ -91,10 +115,14 @@ impl<'a> RangeReader<'a> {
             let parts: Vec<_> =
                 unfinished.drain(..).flat_map(|keys| sources.divide_interval(keys)).collect();
             let total_count = (finished.len() + parts.len()) as u64;
+            let opening_permits = Semaphore::new(MAX_OPENING_COPY_COUNT);
             let unopened_count = AtomicUsize::new(parts.len());
             let copy_interval = async |keys: KeyInterval| {
                 let outcome = async {
+                    let permit = opening_permits.acquire().await;
                     let stream = sources.open_copy(&keys, &create_query(&keys), pace).await?;
+                    drop(permit);
+                    self.opened_count.fetch_add(1, Relaxed);
                     if let (1, CopyPace::AllAtOnce(Some(opened))) =
                         (unopened_count.fetch_sub(1, Relaxed), pace)
                     {
@@ -131,12 +159,7 @@ impl<'a> RangeReader<'a> {
                 return Err(error.into());
             }
             tokio::time::sleep(RETRY_DELAY).await;
-            // The endpoint may be cut off, and a split or a move may be in no directory yet, because
-            // the configuration log has no majority. The replicas themselves know their epochs.
-            let survey = self.admin.survey_cluster().await?;
-            let nodes =
-                survey.nodes.iter().flat_map(|node| &node.status).map(|status| &status.info);
-            self.sources = Sources::new(self.admin, nodes, survey.iter_key_routes());
+            self.refresh_sources().await?;
         }
         finished.sort_by(|(first, _), (second, _)| first.cmp(second));
         Ok(finished.into_iter().map(|(_, result)| result).collect())
@@ -157,6 +180,19 @@ struct Source {
     is_remote: bool,
     /// Whether an attempt of this round was slow or has failed.
     is_suspected: AtomicBool,
+    /// It has no permit left while a further call would wait for the connection.
+    call_permits: Semaphore,
+}
+
+impl Source {
+    async fn open_copy(
+        &self,
+        route: &Route,
+        query: &CopyQuery,
+    ) -> Result<BackupStream, epochkv_client::Error> {
+        let _permit = self.call_permits.try_acquire();
+        self.client.open_copy(route.range, query).await
+    }
 }
 
 impl Sources {
@@ -171,6 +207,7 @@ impl Sources {
                 client: admin.get_node(&info.grpc_address),
                 is_remote: Some(&info.region) != options.region.as_ref(),
                 is_suspected: AtomicBool::new(false),
+                call_permits: Semaphore::new(MAX_CALLS_PER_CONNECTION),
             };
             (info.id, source)
         };
@@ -211,12 +248,15 @@ impl Sources {
             return Err(last_error.into());
         };
         let mut members: Vec<_> = route.nodes.iter().filter_map(|id| self.nodes.get(id)).collect();
-        members.sort_by_key(|member| (member.is_suspected.load(Relaxed), member.is_remote));
+        members.sort_by_key(|member| {
+            let is_busy = member.call_permits.available_permits() == 0;
+            (member.is_suspected.load(Relaxed), is_busy, member.is_remote)
+        });
         members.reverse();
         let (mut attempts, deadline) = (FuturesUnordered::new(), Instant::now() + self.timeout);
         loop {
             let member = members.pop();
-            attempts.extend(member.map(|member| member.client.open_copy(route.range, query)));
+            attempts.extend(member.map(|member| member.open_copy(route, query)));
             match tokio::time::timeout(self.hedge_delay, attempts.next()).await {
                 Ok(Some(Ok(copy))) if covers_interval(&copy.epoch.interval, keys) => {
                     return Ok(copy);

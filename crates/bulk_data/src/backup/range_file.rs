@@ -67,8 +67,22 @@ impl RangeWriter {
 
     /// Syncs the file, gives it its name, and returns its manifest entry.
     pub fn finish_file(self) -> Result<RangeEntry> {
+        self.file.sync_all()?;
+        self.rename_synced_file()
+    }
+
+    /// Like [`Self::finish_file`], with the sync on another thread. That thread outlives a cancelled call, so it must not
+    /// create an entry in the directory of a backup that has failed.
+    pub async fn finish_file_concurrently(self) -> Result<RangeEntry> {
+        let file = self.file.try_clone()?;
+        tokio::task::spawn_blocking(move || file.sync_all())
+            .await
+            .expect("sync_all does not panic")?;
+        self.rename_synced_file()
+    }
+
+    fn rename_synced_file(self) -> Result<RangeEntry> {
         let Self { file, mut temporary_path, hasher, entry } = self;
-        file.sync_all()?;
         fs_err::rename(&temporary_path, file.path())?;
         temporary_path.disable_cleanup(true);
         Ok(RangeEntry { checksum: format_checksum(hasher.digest128()), ..entry })

@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochkv_api::KeyInterval;
-use epochkv_client::{AdminClient, BackupStream, CopyQuery, NodeClient};
+use epochkv_client::{AdminClient, BackupStream, CopyQuery};
 use epochkv_kv::{
     BackupItem, QueueCopy, QueueSummary, RecordSelection, SnapshotQuery, SnapshotResolver,
     merge_items,
 };
-use futures::future::join_all;
 use tokio::sync::Notify;
 
+use super::drain_pause::DrainPause;
 use super::manifest::{ChainPosition, RangeEntry};
 use super::queue_effects::distribute_effects;
 use super::range_copies::{CopyPace, RangeReader};
@@ -30,10 +30,9 @@ const MAX_ROUND_COUNT: u32 = 16;
 /// The time in which the drains that were proposed before a pause execute. It grows with each failed round.
 const DRAIN_DELAY: Duration = Duration::from_millis(500);
 const MAX_DRAIN_DELAY: Duration = Duration::from_secs(2);
-/// How long a round waits for a node to confirm a pause. A silent node coordinates no range for long.
-const PAUSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The longest time for which some nodes pause while others have not started.
-const MAX_START_SPREAD: Duration = Duration::from_secs(1);
+/// How long the pause of a round may last for each range. It grows with each failed round. A node's own timeout suffices
+/// for a few thousand ranges.
+const PAUSE_DURATION_PER_RANGE: Duration = Duration::from_millis(2);
 
 /// What a snapshot holds.
 #[derive(Clone, Copy)]
@@ -133,12 +132,16 @@ impl<'a> Snapshot<'a> {
         };
         let (mut reader, mut resolver) =
             (RangeReader::new(admin).await?, SnapshotResolver::new(keys));
-        let mut round_count = 0;
+        let (mut round_count, mut pause_duration) = (0, Duration::ZERO);
         loop {
-            let (summaries, copies) = match round_count {
-                0 => snapshot.read_round(&mut reader, CopyPace::Bounded, progress).await?,
-                _ => snapshot.read_paused_round(&mut reader, round_count, progress).await?,
-            };
+            let (summaries, copies);
+            if round_count == 0 {
+                (summaries, copies) =
+                    snapshot.read_round(&mut reader, CopyPace::Bounded, progress).await?;
+            } else {
+                ((summaries, copies), pause_duration) =
+                    snapshot.read_paused_round(&mut reader, round_count, progress).await?;
+            }
             round_count += 1;
             match resolver.resolve_round(summaries, copies) {
                 Ok(effects) => {
@@ -150,22 +153,26 @@ impl<'a> Snapshot<'a> {
                 }
                 Err(failure) if round_count == MAX_ROUND_COUNT => {
                     return Err(Error::Precondition(format!(
-                        "no snapshot after {round_count} rounds: {failure}; check `epochkv status`, and that this machine reaches every node"
+                        "no snapshot after {round_count} rounds: {failure}. The last round needed a pause of draining for {pause_duration:.1?}, and without the role admin a pause ends after 8 s. Check `epochkv cluster status`, and below cluster version 6 that this machine reaches every node"
                     )));
                 }
+                // The node list may be that of an endpoint that is cut off or replaced, and lack a coordinator.
+                Err(_) if round_count > 1 => reader.refresh_sources().await?,
                 Err(_) => {}
             }
         }
     }
 
+    /// Returns the reads, and how long they needed the pause.
     async fn read_paused_round(
         &mut self,
         reader: &mut RangeReader<'_>,
         failed_count: u32,
         progress: &dyn ProgressReporter,
-    ) -> Result<RoundReads> {
-        let (nodes, snapshot_id) = (reader.list_nodes(), rand::random());
-        start_pauses_together(|is_paused| set_drain_pause(&nodes, snapshot_id, is_paused)).await;
+    ) -> Result<(RoundReads, Duration)> {
+        let (nodes, read_count) = (reader.connect_nodes()?, reader.get_opened_count());
+        let max_duration = PAUSE_DURATION_PER_RANGE * self.parts.len() as u32 * failed_count;
+        let pause = DrainPause::start(&nodes).await;
         tokio::time::sleep(MAX_DRAIN_DELAY.min(DRAIN_DELAY * failed_count)).await;
         let opened = Notify::new();
         let read_round = async {
@@ -173,11 +180,15 @@ impl<'a> Snapshot<'a> {
             opened.notify_one();
             reads
         };
-        let release_pause = async {
-            opened.notified().await;
-            set_drain_pause(&nodes, snapshot_id, false).await
+        let hold_pause = async {
+            tokio::select! {
+                () = opened.notified() => {}
+                _ = pause.extend_during_progress(max_duration, || read_count.load(Ordering::Relaxed)) => {}
+            }
+            pause.release_pause().await
         };
-        tokio::join!(read_round, release_pause).0
+        let (reads, pause_duration) = tokio::join!(read_round, hold_pause);
+        Ok((reads?, pause_duration))
     }
 
     async fn read_round(
@@ -263,8 +274,7 @@ impl<'a> Snapshot<'a> {
             while let Some(items) = stream.receive_items().await? {
                 writer.write_items(items.into_iter().filter(|item| keys.contains(&item.key)))?;
             }
-            let task = tokio::task::spawn_blocking(|| writer.finish_file());
-            part.base = Some((task.await.expect("finish_file does not panic")?, keys.clone()));
+            part.base = Some((writer.finish_file_concurrently().await?, keys.clone()));
         } else {
             while let Some(chunk) = stream.receive_encoded_items().await? {
                 part.chunks.push(self.spool.append_chunk(&chunk)?);
@@ -310,47 +320,3 @@ impl<'a> Snapshot<'a> {
 }
 
 type RoundReads = (Vec<(KeyInterval, QueueSummary)>, Vec<(KeyInterval, QueueCopy)>);
-
-/// Returns once all nodes pause. A node delays a reader's pause by a multiple of its previous one, so nodes that paused
-/// while they wait for the last would be later in each further round.
-async fn start_pauses_together<F: Future<Output = Duration>>(set_pause: impl Fn(bool) -> F) {
-    let mut start_delay = set_pause(true).await;
-    if start_delay > MAX_START_SPREAD {
-        set_pause(false).await;
-        tokio::time::sleep(start_delay).await;
-        start_delay = set_pause(true).await;
-    }
-    tokio::time::sleep(start_delay).await;
-}
-
-/// Requests or releases the pause on `nodes`, and returns the time until it has started on all that answer.
-async fn set_drain_pause(nodes: &[NodeClient], snapshot_id: u64, is_paused: bool) -> Duration {
-    let call_node = async |node: &NodeClient| {
-        let node = node.clone();
-        // The call outlasts the timeout, so that a distant node pauses too.
-        let call = tokio::spawn(async move { node.set_drain_pause(snapshot_id, is_paused).await });
-        tokio::time::timeout(PAUSE_TIMEOUT, call).await.ok()?.ok()?.ok()
-    };
-    join_all(nodes.iter().map(call_node)).await.into_iter().flatten().max().unwrap_or_default()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::Cell;
-
-    use tokio::time::Instant;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn no_node_pauses_while_a_much_later_one_waits_for_its_start() {
-        let (started_at, paused_since) = (Instant::now(), Cell::new(None));
-        let last_start = started_at + 2 * MAX_START_SPREAD;
-        start_pauses_together(async |is_paused: bool| {
-            paused_since.set(is_paused.then(Instant::now));
-            last_start.saturating_duration_since(Instant::now())
-        })
-        .await;
-        assert!(paused_since.get().expect("the nodes pause") >= last_start);
-    }
-}

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Once};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use epochkv_bulk_data::{ProgressReporter, restore_backup};
-use epochkv_client::{Client, Condition, Error, Operation};
+use epochkv_client::{Client, Condition, CopyQuery, Error, Operation};
 use epochkv_consensus::NodeId;
-use epochkv_kv::{MAX_VALUE_SIZE, TransactionResult, TransactionStatus};
+use epochkv_kv::{
+    MAX_VALUE_SIZE, QueueSummary, SnapshotQuery, TransactionResult, TransactionStatus,
+};
 use tokio::task::JoinSet;
 
 use super::runner::Runner;
@@ -140,6 +142,38 @@ async fn backup_under_transfers_survives_a_node_failure_and_has_whole_transactio
     check_restored_transfers(&runner, "backup", &acknowledged).await;
 }
 
+#[tokio::test]
+async fn any_replica_pauses_the_coordinator_and_extends_its_pause() {
+    // Beyond the timeout of 8 s, and the second for which a drain usually waits.
+    const MIN_PAUSE_DURATION: Duration = Duration::from_secs(11);
+    let runner = Runner::start(3).await;
+    let client = connect_client(&runner.cluster, None).await;
+    let admin = runner.cluster.create_admin_client().unwrap();
+    let range = admin.get_directory().await.unwrap().find_route(b"a").unwrap().range;
+    let query = CopyQuery::Snapshot(SnapshotQuery { keys: Default::default(), records: None });
+    let nodes = runner.cluster.load_cluster_file().unwrap().nodes;
+    let nodes = Vec::from_iter(nodes.iter().map(|node| admin.get_node(&node.grpc)));
+    let (mut drained_count, mut unchanged_since, mut transfer_count) = (0, Instant::now(), 0);
+    wait_until("no transfer drains", async || {
+        transfer_count += 1;
+        _ = send_transfer(&client, transfer_count).await;
+        let Ok(summary) = nodes[0].open_copy(range, &query).await else { return false };
+        let coordinator = summary.epoch.get_member(summary.epoch.coordinator).node;
+        let other_node = &nodes[usize::from(coordinator == NodeId(1))];
+        let count = summary.decode_queues::<QueueSummary>().unwrap().drained_count;
+        if std::mem::replace(&mut drained_count, count) != count || count == 0 {
+            unchanged_since = Instant::now();
+        }
+        if count > 0 {
+            // A request only joins a running pause.
+            _ = other_node.set_drain_pause(1, true).await;
+            _ = other_node.extend_drain_pause(1).await;
+        }
+        unchanged_since.elapsed() > MIN_PAUSE_DURATION
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_link_of_a_chain_under_transfers_has_whole_transactions() {
     let runner = super::backup_chains::start_source(6, &[]).await;
@@ -218,7 +252,7 @@ async fn holds_and_deadlines_are_restored_and_expire_only_after_the_restore() {
     let source = Runner::start(1).await;
     source.run_line("put leg 10", 0);
     let measure_write = |line: &str| {
-        let start_time = std::time::Instant::now();
+        let start_time = Instant::now();
         source.run_line(line, 0);
         start_time.elapsed()
     };

@@ -8,24 +8,40 @@ use crate::OutgoingFrame;
 use crate::durability::TrustAssessor;
 use crate::encoding::decode_next;
 use crate::format::LogRecord;
-use crate::format::{FrameHeader, FrameKind};
+use crate::format::{FrameHeader, FrameKind, TransactionMessage};
 use crate::range::{DurableState, Range, Role, SnapshotTarget, VolatileState};
 use crate::state_machine::{Contents, StateMachine};
-use crate::{Node, NodeStatus, PeerStatus, ReplicaState, ReplicaStatus};
+use crate::{Node, NodeStatus, PauseAction, PeerStatus, ReplicaState, ReplicaStatus};
 
 /// How far the time of a genesis may be ahead of a node's clock. It becomes the first horizon.
 const MAX_GENESIS_LEAD_MS: u64 = 20_000;
 
 impl Node {
-    /// Requests or releases a short pause of draining for the round of a snapshot. Returns the time until the pause starts,
+    /// Changes the short pause of draining for the round of a snapshot. Returns the time until a requested pause starts,
     /// which is longer unless the client `is_admin`.
-    pub fn set_drain_pause(&mut self, snapshot_id: u64, is_paused: bool, is_admin: bool) -> u64 {
-        let (pause, now_us) = (&mut self.transactions.drain_pause, self.context.get_time_us());
-        if is_paused {
-            return pause.request_pause(snapshot_id, is_admin, now_us);
+    pub fn set_drain_pause(
+        &mut self,
+        snapshot_id: u64,
+        action: PauseAction,
+        is_admin: bool,
+    ) -> u64 {
+        let now_us = self.context.get_time_us();
+        self.transactions.drain_pause.apply_action(snapshot_id, action, is_admin, now_us)
+    }
+
+    /// Sends the arguments of [`Self::set_drain_pause`] to the other members of this node's ranges. So a client pauses a
+    /// range's coordinator through any of its replicas. A lost message costs only a round.
+    pub fn forward_drain_pause(&mut self, snapshot_id: u64, action: PauseAction, is_admin: bool) {
+        if self.context.get_cluster_version() < ClusterVersion::V6 {
+            return;
         }
-        pause.release_pause(snapshot_id, now_us);
-        0
+        let (own_id, message) = (
+            self.context.get_own_id(),
+            TransactionMessage::DrainPause { snapshot_id, action, is_admin },
+        );
+        for node in self.ranges.iter_members().filter(|&node| node != own_id) {
+            self.context.transaction_buffers.push_message(node, &message);
+        }
     }
 
     /// Creates this node's replicas of a new cluster. Every node must get the same `genesis`; repeating it is harmless.

@@ -333,6 +333,11 @@ impl RangeTable {
         overdue.map(|&(_, id)| id)
     }
 
+    /// Iterates over the members of all ranges.
+    pub fn iter_members(&self) -> impl Iterator<Item = NodeId> {
+        self.member_counts.iter().filter(|(_, count)| **count > 0).map(|(&node, _)| node)
+    }
+
     /// Returns the members of all ranges, if they may have changed since the last call.
     pub fn take_changed_members(&mut self) -> Option<impl Iterator<Item = NodeId>> {
         self.member_counts.retain(|_, count| *count > 0);

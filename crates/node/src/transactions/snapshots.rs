@@ -1,19 +1,43 @@
 //! The pause of draining during a snapshot's round. No result depends on it: a round checks that nothing has drained.
 //!
 //! Queues grow during a pause, and any client that may read can request one. So each pause is short, and a gap follows it.
-//! Only an administrator's pause starts before the drains that the previous one has deferred are done.
+//! Only an administrator can extend a pause, or start one before the drains that the previous one has deferred are done.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// The longest pause. It ends the pause of a client that has died.
+use serde::{Deserialize, Serialize};
+
+/// The longest time for which a pause outlasts its start or its last extension. It ends the pause of a client that has died.
 const MAX_PAUSE_US: u64 = 8_000_000;
 /// The shortest time between two pauses, in which every key gets a `Settle` that drains.
 const MIN_GAP_US: u64 = 1_000_000;
-/// The drains that a pause has deferred are spread over this multiple of its duration. At once they would stall requests.
+/// The drains that a pause has deferred are spread over this multiple of its duration, unless that would defer the last
+/// of them by over [`MAX_PAUSE_US`]. At once they would stall requests.
 const RESUMPTION_FACTOR: u64 = 2;
 /// The most snapshots that a pause waits for, apart from administrators'.
 const MAX_SNAPSHOT_COUNT: usize = 1024;
+
+/// What a snapshot does with its pause of draining.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PauseAction {
+    /// Joins the latest pause, or else schedules one.
+    Request,
+    /// Restarts the timeout of a running pause that an administrator has requested.
+    Extend,
+    /// Ends the pause, unless another snapshot needs it.
+    Release,
+}
+
+/// Returns when the drain that `pause` has deferred since `due_us` resumes. Watch events wait for it, so it is deferred by
+/// at most [`MAX_PAUSE_US`], or by the duration of an extended pause.
+fn compute_resumption_time_us(pause: &Range<u64>, due_us: u64) -> u64 {
+    let duration_us = pause.end - pause.start;
+    let spread_us = (RESUMPTION_FACTOR * duration_us).min(MAX_PAUSE_US).max(duration_us);
+    let offset_us =
+        u128::from(due_us - pause.start) * u128::from(spread_us) / u128::from(duration_us);
+    pause.end + offset_us as u64
+}
 
 /// When this node's coordinators propose no drain.
 #[derive(Debug, Default)]
@@ -35,7 +59,7 @@ impl DrainPause {
         let is_latest = self.is_for_admin || self.has_started(now_us);
         let pause = if is_latest { &self.interval_us } else { &self.previous_us };
         pause.as_ref().is_none_or(|pause| match pause.contains(&due_us) {
-            true => now_us >= pause.end + RESUMPTION_FACTOR * (due_us - pause.start),
+            true => now_us >= compute_resumption_time_us(pause, due_us),
             false => !pause.contains(&now_us),
         })
     }
@@ -44,8 +68,24 @@ impl DrainPause {
         self.interval_us.as_ref().is_some_and(|interval| interval.start <= now_us)
     }
 
-    /// Joins the latest pause, or else schedules one. Returns the time until it starts.
-    pub fn request_pause(&mut self, snapshot_id: u64, is_admin: bool, now_us: u64) -> u64 {
+    /// Returns the time until the pause of a [`PauseAction::Request`] starts, and otherwise 0.
+    pub fn apply_action(
+        &mut self,
+        snapshot_id: u64,
+        action: PauseAction,
+        is_admin: bool,
+        now_us: u64,
+    ) -> u64 {
+        match action {
+            PauseAction::Request => return self.request_pause(snapshot_id, is_admin, now_us),
+            PauseAction::Extend if is_admin => self.extend_pause(snapshot_id, now_us),
+            PauseAction::Extend => {}
+            PauseAction::Release => self.release_pause(snapshot_id, now_us),
+        }
+        0
+    }
+
+    fn request_pause(&mut self, snapshot_id: u64, is_admin: bool, now_us: u64) -> u64 {
         if let Some(ended) = self.interval_us.take_if(|interval| interval.end <= now_us) {
             self.previous_us = Some(ended);
             self.snapshot_ids.clear();
@@ -69,8 +109,16 @@ impl DrainPause {
         start_us.saturating_sub(now_us)
     }
 
-    /// Ends the pause, unless another snapshot needs it.
-    pub fn release_pause(&mut self, snapshot_id: u64, now_us: u64) {
+    fn extend_pause(&mut self, snapshot_id: u64, now_us: u64) {
+        if self.snapshot_ids.contains(&snapshot_id)
+            && let Some(interval) =
+                self.interval_us.as_mut().filter(|interval| interval.contains(&now_us))
+        {
+            interval.end = now_us + MAX_PAUSE_US;
+        }
+    }
+
+    fn release_pause(&mut self, snapshot_id: u64, now_us: u64) {
         if self.snapshot_ids.remove(&snapshot_id)
             && self.snapshot_ids.is_empty()
             && let Some(interval) = self.interval_us.take()
@@ -108,6 +156,37 @@ mod tests {
             |due_us| (due_us..).find(|&now_us| pause.allows_drain(due_us, now_us)).unwrap();
         let step_us = 50 * RESUMPTION_FACTOR;
         assert_eq!([100, 150, 210].map(find_drain_time), [200, 200 + step_us, 210]);
+    }
+
+    #[test]
+    fn no_drain_is_deferred_for_longer_than_the_timeout_of_a_pause() {
+        // The timeout precedes the last release, as if the client had died.
+        for release_s in [1, 4, 6, 60] {
+            let mut pause = DrainPause::default();
+            pause.request_pause(1, true, 0);
+            pause.release_pause(1, release_s * SECOND_US);
+            for due_us in (0..MAX_PAUSE_US).step_by(100_000) {
+                assert!(
+                    pause.allows_drain(due_us, due_us + MAX_PAUSE_US),
+                    "release_s {release_s}, due_us {due_us}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn only_an_administrator_extends_a_pause_and_only_its_own_running_one() {
+        let find_end_s = |snapshot_id, is_admin, extension_s: u64| {
+            let mut pause = DrainPause::default();
+            pause.request_pause(1, is_admin, 0);
+            pause.apply_action(snapshot_id, PauseAction::Extend, is_admin, extension_s * SECOND_US);
+            (0..).find(|now_s| pause.allows_drain(0, now_s * SECOND_US)).unwrap()
+        };
+        assert_eq!(find_end_s(1, true, 7), 15);
+        assert_eq!(
+            [find_end_s(1, false, 7), find_end_s(2, true, 7), find_end_s(1, true, 8)],
+            [8; 3]
+        );
     }
 
     #[test]
@@ -153,7 +232,7 @@ mod tests {
         let find_drain_time_s = |due_s: u64| {
             (8..).find(|now_s| pause.allows_drain(due_s * SECOND_US, now_s * SECOND_US)).unwrap()
         };
-        assert_eq!([0, 4, 7].map(find_drain_time_s), [8, 16, 22]);
+        assert_eq!([0, 4, 7].map(find_drain_time_s), [8, 12, 15]);
         // A release before the start does not shorten the gap.
         pause.release_pause(2, 9 * SECOND_US);
         assert_eq!(pause.request_pause(3, false, 10 * SECOND_US), 22 * SECOND_US);
