@@ -51,23 +51,28 @@ impl Link {
         links.reverse();
         Ok(links)
     }
+}
 
-    async fn check_file_sizes(&self) -> Result<()> {
-        let sizes = self.location.list_files().await?;
-        self.manifest.ranges.iter().try_for_each(|entry| {
-            let name = get_file_name(entry);
-            let message = match sizes.get(&name) {
-                Some(&size) if size == entry.byte_count => return Ok(()),
-                Some(size) => format!("size {size}, expected {}", entry.byte_count),
-                None => MISSING_FILE_MESSAGE.into(),
-            };
-            Err(self.location.join_name(&name).create_error(message))
-        })
-    }
+/// Checks that every file of `manifest` exists at `location` and has its size.
+pub(super) async fn check_manifest_files(
+    location: &BackupLocation,
+    manifest: &Manifest,
+) -> Result<()> {
+    let sizes = location.list_files().await?;
+    manifest.ranges.iter().try_for_each(|entry| {
+        let name = get_file_name(entry);
+        let message = match sizes.get(&name) {
+            Some(&size) if size == entry.byte_count => return Ok(()),
+            Some(size) => format!("size {size}, expected {}", entry.byte_count),
+            None => MISSING_FILE_MESSAGE.into(),
+        };
+        Err(location.join_name(&name).create_error(message))
+    })
 }
 
 /// Checks that every file of `links` exists and has its size, without reading it.
 pub(super) async fn check_file_sizes(links: &[Link]) -> Result<()> {
-    let checks = stream::iter(links).map(Link::check_file_sizes);
+    let checks =
+        stream::iter(links).map(|link| check_manifest_files(&link.location, &link.manifest));
     checks.buffered(MAX_CONCURRENT_LISTING_COUNT).try_collect().await
 }

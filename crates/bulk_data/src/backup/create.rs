@@ -136,7 +136,7 @@ impl BackupSource {
         base: Option<&Link>,
         progress: &dyn ProgressReporter,
     ) -> Result<CreatedBackup> {
-        let destination = Destination::claim_location(location).await?;
+        let mut destination = Destination::claim_location(location).await?;
         let result = async {
             let directory = destination.get_directory();
             let manifest = self.write_files((location, directory), base, progress).await?;

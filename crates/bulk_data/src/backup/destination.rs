@@ -5,12 +5,13 @@ use std::path::Path;
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 
+use super::chain::check_manifest_files;
 use super::location::BackupLocation;
 use super::manifest::{MANIFEST_FILE_NAME, Manifest, RangeEntry};
 use super::output_directory::{
     CLAIM_FILE_NAME, CLAIMED_MESSAGE, DirectoryClaim, NOT_EMPTY_MESSAGE,
 };
-use super::range_file::{fetch_file, get_file_name};
+use super::range_file::{FILE_EXTENSION, fetch_file, get_file_name};
 use super::s3::S3Prefix;
 use crate::{ProgressReporter, Result};
 
@@ -25,6 +26,8 @@ pub(super) enum Destination<'a> {
     S3 {
         prefix: &'a S3Prefix,
         staging_directory: TempDir,
+        /// Whether the prefix may have range files, and no request for the manifest has been sent.
+        has_unfinished_files: bool,
     },
 }
 
@@ -46,7 +49,7 @@ impl<'a> Destination<'a> {
         if !locate_object(prefix, CLAIM_FILE_NAME).create_new_object().await? {
             return Err(location.create_error(CLAIMED_MESSAGE));
         }
-        let destination = Self::S3 { prefix, staging_directory };
+        let destination = Self::S3 { prefix, staging_directory, has_unfinished_files: false };
         let error = match location.list_files().await {
             Ok(files) if files.keys().all(|name| name == CLAIM_FILE_NAME) => {
                 return Ok(destination);
@@ -68,12 +71,16 @@ impl<'a> Destination<'a> {
 
     /// Makes the files of `manifest` durable, and then the manifest itself.
     pub async fn save_manifest(
-        &self,
+        &mut self,
         manifest: &Manifest,
         progress: &dyn ProgressReporter,
     ) -> Result<()> {
-        let Self::S3 { prefix, .. } = self else { return manifest.save(self.get_directory()) };
         let staging_directory = BackupLocation::from(self.get_directory().to_owned());
+        let Self::S3 { prefix, has_unfinished_files, .. } = self else {
+            check_manifest_files(&staging_directory, manifest).await?;
+            return manifest.save(self.get_directory());
+        };
+        *has_unfinished_files = true;
         let upload_file = async |entry: &RangeEntry| -> Result<()> {
             let content = fetch_file(&staging_directory, entry).await?;
             Ok(locate_object(prefix, &get_file_name(entry)).write_object(content).await?)
@@ -84,13 +91,24 @@ impl<'a> Destination<'a> {
             count += 1;
             progress.report_progress("uploading files", count, manifest.ranges.len() as u64);
         }
+        // Another run of a series may have removed the chain meanwhile.
+        check_manifest_files(&BackupLocation::S3(S3Prefix::clone(prefix)), manifest).await?;
+        // A request that fails can still create the manifest, at any later time.
+        *has_unfinished_files = false;
         let content = manifest.encode_file().into();
         Ok(locate_object(prefix, MANIFEST_FILE_NAME).write_object(content).await?)
     }
 
+    /// Also removes the range files of a backup that has failed.
     pub async fn release_claim(self) {
-        if let Self::S3 { prefix, .. } = self {
-            // An object that stays harms no restore.
+        let Self::S3 { prefix, has_unfinished_files, .. } = self else { return };
+        // An object that stays harms no restore.
+        if !has_unfinished_files
+            || prefix
+                .remove_objects(|name| name.ends_with(FILE_EXTENSION) && !name.contains('/'))
+                .await
+                .is_ok()
+        {
             _ = locate_object(prefix, CLAIM_FILE_NAME).remove_object().await;
         }
     }

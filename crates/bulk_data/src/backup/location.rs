@@ -38,7 +38,7 @@ impl fmt::Display for BackupLocation {
 }
 
 /// Returns `None` in place of the error for an absent file.
-fn accept_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn accept_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             Ok(None)
@@ -108,11 +108,11 @@ impl BackupLocation {
         })
     }
 
-    /// Removes this directory with its content.
+    /// Removes this directory with its content, if it exists.
     pub(super) async fn remove_directory(&self) -> Result<()> {
         match self {
-            Self::Directory(directory) => fs_err::remove_dir_all(directory)?,
-            Self::S3(prefix) => prefix.remove_objects().await?,
+            Self::Directory(directory) => _ = accept_absence(fs_err::remove_dir_all(directory))?,
+            Self::S3(prefix) => prefix.remove_objects(|_| true).await?,
         }
         Ok(())
     }

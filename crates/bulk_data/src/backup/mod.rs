@@ -16,6 +16,7 @@ mod range_file;
 mod reader;
 mod restore;
 mod s3;
+mod s3_retries;
 mod salvage;
 mod salvage_sources;
 mod series;

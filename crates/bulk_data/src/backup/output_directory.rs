@@ -1,32 +1,45 @@
 //! The directory of a new backup, which only one command may write.
 
+use std::fs::TryLockError;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use super::location::accept_absence;
+use super::manifest::MANIFEST_FILE_NAME;
+use super::range_file::FILE_EXTENSION;
 use crate::{Error, Result};
 
 pub(super) const CLAIM_FILE_NAME: &str = "unfinished";
+/// Of a directory that [`remove_abandoned_backup`] is removing.
+pub(super) const ABANDONED_EXTENSION: &str = "abandoned";
 pub(super) const NOT_EMPTY_MESSAGE: &str = "the directory is not empty";
 pub(super) const CLAIMED_MESSAGE: &str =
     "the directory is not empty: another backup is writing to it, or was interrupted";
 
-/// The exclusive use of an empty directory, until it is dropped. A file stands for it, because locks do not work on every
-/// shared volume.
+/// The exclusive use of an empty directory, until it is dropped. Without a manifest, the range files are then removed.
+///
+/// A file stands for it, because locks do not work on every shared volume. Its lock shows that the writer still runs.
 pub(super) struct DirectoryClaim {
-    path: PathBuf,
+    directory: PathBuf,
+    /// The directories that were absent, from the innermost on.
+    created_directories: Vec<PathBuf>,
+    /// `None` only during the drop.
+    locked_file: Option<fs_err::File>,
+    /// Whether the directory was empty, so that all its files are this writer's.
+    owns_files: bool,
 }
 
 /// Creates `directory` and its absent ancestors, and syncs their entries. A series removes its old chains after a backup
-/// into new directories, which a power loss must not undo.
-fn create_synced_directory(directory: &Path) -> Result<()> {
+/// into new directories, which a power loss must not undo. Returns those directories.
+fn create_synced_directory(directory: &Path) -> Result<Vec<PathBuf>> {
     let absent = Vec::from_iter(
         directory.ancestors().take_while(|path| !path.as_os_str().is_empty() && !path.exists()),
     );
     fs_err::create_dir_all(directory)?;
-    for path in absent {
+    for path in &absent {
         fs_err::File::open(path.join(".."))?.sync_all()?;
     }
-    Ok(())
+    Ok(absent.into_iter().map(Path::to_owned).collect())
 }
 
 impl DirectoryClaim {
@@ -36,14 +49,22 @@ impl DirectoryClaim {
             path: directory.into(),
             message: message.into(),
         };
-        create_synced_directory(directory)?;
-        let path = directory.join(CLAIM_FILE_NAME);
-        let claim = match fs_err::File::create_new(&path) {
-            Ok(_) => Self { path },
+        let created_directories = create_synced_directory(directory)?;
+        let file = match fs_err::File::create_new(directory.join(CLAIM_FILE_NAME)) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 return Err(create_error(CLAIMED_MESSAGE));
             }
-            Err(error) => return Err(error.into()),
+            file => file?,
+        };
+        // On a volume without locks, no backup counts as abandoned.
+        if let Err(TryLockError::WouldBlock) = file.file().try_lock() {
+            return Err(create_error(CLAIMED_MESSAGE));
+        }
+        let mut claim = Self {
+            directory: directory.into(),
+            created_directories,
+            locked_file: Some(file),
+            owns_files: false,
         };
         // Only now, because another backup can start and finish between an earlier check and the claim.
         for entry in fs_err::read_dir(directory)? {
@@ -51,13 +72,65 @@ impl DirectoryClaim {
                 return Err(create_error(NOT_EMPTY_MESSAGE));
             }
         }
+        claim.owns_files = true;
         Ok(claim)
+    }
+
+    /// Removes the claim, and before it the files of a writer that has failed.
+    fn release_directory(&mut self) -> Result<()> {
+        let has_failed =
+            self.owns_files && !self.directory.join(MANIFEST_FILE_NAME).try_exists()?;
+        if has_failed {
+            for entry in fs_err::read_dir(&self.directory)? {
+                let entry = entry?;
+                if entry.file_name().to_string_lossy().ends_with(FILE_EXTENSION) {
+                    fs_err::remove_file(entry.path())?;
+                }
+            }
+        }
+        // NFS keeps an open file under another name.
+        self.locked_file = None;
+        fs_err::remove_file(self.directory.join(CLAIM_FILE_NAME))?;
+        if has_failed {
+            self.created_directories.iter().try_for_each(fs_err::remove_dir)?;
+        }
+        Ok(())
     }
 }
 
 impl Drop for DirectoryClaim {
     fn drop(&mut self) {
         // A file that stays harms no restore.
-        _ = fs_err::remove_file(&self.path);
+        _ = self.release_directory();
     }
+}
+
+/// Removes the unfinished backup in `directory` if its writer has died, and returns whether it did.
+///
+/// A volume may keep separate locks for each machine, and then the writer can still run. The rename makes it fail,
+/// instead of saving the manifest of removed files.
+pub(super) fn remove_abandoned_backup(directory: &Path) -> Result<bool> {
+    // An exclusive lock on NFS needs write access. The backup of another user stays.
+    let claim = fs_err::OpenOptions::new().write(true).open(directory.join(CLAIM_FILE_NAME));
+    let Ok(claim) = claim else { return Ok(false) };
+    if claim.file().try_lock().is_err() || directory.join(MANIFEST_FILE_NAME).try_exists()? {
+        return Ok(false);
+    }
+    let renamed = directory.with_added_extension(ABANDONED_EXTENSION);
+    if accept_absence(fs_err::rename(directory, &renamed))?.is_none() {
+        return Ok(false);
+    }
+    drop(claim);
+    finish_removal(&renamed)
+}
+
+/// Removes the directory that [`remove_abandoned_backup`] has `renamed`, and returns whether it did. If the writer has
+/// finished just before the rename, it restores the name.
+pub(super) fn finish_removal(renamed: &Path) -> Result<bool> {
+    let is_finished = renamed.join(MANIFEST_FILE_NAME).try_exists()?;
+    accept_absence(match is_finished {
+        true => fs_err::rename(renamed, renamed.with_extension("")),
+        false => fs_err::remove_dir_all(renamed),
+    })?;
+    Ok(!is_finished)
 }

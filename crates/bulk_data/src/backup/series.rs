@@ -12,6 +12,7 @@ use super::chain::Link;
 use super::create::{BackupSource, CreatedBackup};
 use super::location::BackupLocation;
 use super::manifest::{MANIFEST_FILE_NAME, Manifest};
+use super::output_directory::{ABANDONED_EXTENSION, finish_removal, remove_abandoned_backup};
 use super::range_file::FILE_EXTENSION;
 use super::target::format_time;
 use crate::{Error, ProgressReporter, Result};
@@ -153,6 +154,36 @@ async fn check_latest_source(source: &BackupSource, chains: &[NumberedDirectory]
     Ok(())
 }
 
+/// Removes the files of the runs that were killed since the latest finished backup, which could otherwise fill the volume.
+/// In S3 nothing shows that a run has ended, so only [`remove_old_chains`] removes its objects.
+async fn remove_abandoned_backups(series: &BackupLocation, now_ms: u64) -> Result<()> {
+    for chain in list_numbered_directories(series).await? {
+        let BackupLocation::Directory(chain_directory) = &chain.location else { break };
+        let mut has_removed_backup = false;
+        for name in chain.location.list_directories().await? {
+            let path = chain_directory.join(name);
+            if path.extension().is_some_and(|extension| extension == ABANDONED_EXTENSION) {
+                has_removed_backup |= finish_removal(&path)?;
+            }
+        }
+        for backup in list_numbered_directories(&chain.location).await? {
+            let BackupLocation::Directory(directory) = &backup.location else { break };
+            if directory.join(MANIFEST_FILE_NAME).try_exists()? {
+                return Ok(());
+            }
+            // This run could get the name of one from the same second, whose writer may run on another machine.
+            if backup.created_at_ms / 1000 != now_ms / 1000 {
+                has_removed_backup |= remove_abandoned_backup(directory)?;
+            }
+        }
+        if has_removed_backup {
+            // It fails unless the chain is empty.
+            _ = fs_err::remove_dir(chain_directory);
+        }
+    }
+    Ok(())
+}
+
 /// Adds a backup to `series`: an increment of its latest backup, or a full one if that is due or cannot be a base.
 pub async fn extend_series(
     admin: &AdminClient,
@@ -164,7 +195,9 @@ pub async fn extend_series(
         return Err(series.create_error("this is one backup, and not a series"));
     }
     let source = BackupSource::connect(admin).await?;
-    let (now_ms, chains) = (source.started_at_ms, list_numbered_directories(series).await?);
+    let now_ms = source.started_at_ms;
+    remove_abandoned_backups(series, now_ms).await?;
+    let chains = list_numbered_directories(series).await?;
     if !options.takes_over {
         check_latest_source(&source, &chains).await?;
     }
@@ -185,33 +218,51 @@ pub async fn extend_series(
     }
     let location =
         locate_next_directory(&locate_next_directory(series, &chains, now_ms), &[], now_ms);
+    // An earlier run may have ended before its removal, and the volume may have room for only one further chain.
+    remove_old_chains(&chains, &source, options, RemovalTime::BeforeFullBackup).await?;
     let created = source.write_backup(&location, None, progress).await?;
-    if let Some(kept_count) = options.kept_chain_count {
-        let oldest_kept_ms = (options.full_interval.as_millis() * (kept_count.get() as u128 - 1))
-            .try_into()
-            .map_or(0, |duration_ms| now_ms.saturating_sub(duration_ms));
-        remove_old_chains(&chains, &source, kept_count.get() - 1, oldest_kept_ms).await?;
-    }
+    remove_old_chains(&chains, &source, options, RemovalTime::AfterFullBackup).await?;
     Ok(created)
 }
 
-/// Removes the `chains` of `source` after the first `kept_count` finished ones, unless they were created
-/// after `oldest_kept_ms`: a run of early full backups must not displace the history. The chains of another cluster stay,
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RemovalTime {
+    /// Chains without a finished backup stay, because nothing replaces them yet.
+    BeforeFullBackup,
+    /// The new chain is one of the kept ones.
+    AfterFullBackup,
+}
+
+/// Removes the `chains` of `source` that precede the latest `kept_chain_count` whole ones, unless they are recent: a run
+/// of early full backups must not displace the history. The chains of another cluster stay,
 /// because an empty replacement of a lost cluster would otherwise remove the only copy of its data.
 async fn remove_old_chains(
     chains: &[NumberedDirectory],
     source: &BackupSource,
-    mut kept_count: usize,
-    oldest_kept_ms: u64,
+    options: SeriesOptions,
+    time: RemovalTime,
 ) -> Result<()> {
+    let Some(kept_chain_count) = options.kept_chain_count else { return Ok(()) };
+    let oldest_kept_ms = (options.full_interval.as_millis() * (kept_chain_count.get() as u128 - 1))
+        .try_into()
+        .map_or(0, |duration_ms| source.started_at_ms.saturating_sub(duration_ms));
+    let mut kept_count = kept_chain_count.get() - usize::from(time == RemovalTime::AfterFullBackup);
     for chain in chains {
         let last = match find_latest_backup(&chain.location, None).await {
             Err(Error::InvalidBackup { .. }) => continue,
             last => last?,
         };
         match &last {
-            Some(link) if source.describe_other_cluster(&link.manifest).is_some() => continue,
-            Some(_) if kept_count > 0 => kept_count -= 1,
+            Some(link) if source.describe_other_cluster(&link.manifest).is_some() => {}
+            // A chain with missing files stays, because its earlier backups may be whole, but replaces no other.
+            Some(link) if kept_count > 0 => {
+                match check_chain_size(&chain.location, &link.manifest).await {
+                    Ok(()) => kept_count -= 1,
+                    Err(Error::InvalidBackup { .. }) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            None if time == RemovalTime::BeforeFullBackup => {}
             _ if chain.created_at_ms > oldest_kept_ms => {}
             _ => chain.location.remove_directory().await?,
         }

@@ -315,11 +315,15 @@ async fn series_skips_unfinished_backups_replaces_a_broken_chain_and_removes_old
     runner.run_line("backup series --series", 0).assert_error_contains("starting a new chain");
     assert_eq!(read_value(""), "a,7,");
 
-    add_backup(8, "--full-every 0s --keep-chains 3");
-    assert_eq!(fs::read_dir(runner.get_path("series")).unwrap().count(), 3);
-    assert!(!runner.get_path(get_location(&full)).exists());
     let line = format!("backup {} --series", get_location(&last));
     runner.run_line(line, 2).assert_error_contains("not a series");
+
+    // The second chain lacks a file, so the first is still one of the latest three.
+    add_backup(8, "--full-every 0s --keep-chains 3");
+    assert_eq!(read_value(&format!("--before {after_second}")), "a,2,");
+    add_backup(9, "--full-every 0s --keep-chains 3");
+    assert_eq!(fs::read_dir(runner.get_path("series")).unwrap().count(), 3);
+    assert!(!runner.get_path(get_location(&full)).exists());
 }
 
 /// Returns a shell that runs `script` in the directory of `runner`, with its cluster and its executable.

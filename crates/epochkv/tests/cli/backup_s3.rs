@@ -76,7 +76,7 @@ impl Drop for S3Server {
 }
 
 /// Returns a command whose environment has only the cluster, the endpoint `address`, and the credentials.
-fn create_s3_command(runner: &Runner, address: &str, line: &str) -> Command {
+pub fn create_s3_command(runner: &Runner, address: &str, line: &str) -> Command {
     let mut command = runner.create_command(line);
     command.env_clear().env("EPOCHKV_CLUSTER", runner.cluster.get_layout().get_cluster_path());
     command

@@ -2,8 +2,10 @@
 
 mod backup;
 mod backup_chains;
+mod backup_failed_runs;
 mod backup_faults;
 mod backup_s3;
+mod backup_s3_faults;
 mod cluster;
 mod cluster_identity;
 mod data;

@@ -1,0 +1,98 @@
+//! What a backup that has failed or was killed leaves for the next one.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Command;
+
+use super::runner::{Runner, run_command};
+use crate::common::get_binary_path;
+
+const FULL_BACKUP_LINE: &str = "backup series --series --full-every 0s";
+
+/// Starts a cluster with three ranges, of which only the second has a large file.
+async fn start_source() -> Runner {
+    let runner = Runner::start(1).await;
+    runner.run_line("range split m x", 0);
+    runner.write_file("value", vec![b'v'; 500_000]);
+    runner.run_line("put m --value-file value", 0);
+    runner
+}
+
+/// Runs `line` with a file size limit that the large range exceeds. `SIGXFSZ` kills the command unless `handles_error`.
+fn run_with_size_limit(runner: &Runner, line: &str, handles_error: bool) {
+    let trap = if handles_error { "trap '' XFSZ;" } else { "" };
+    let script = format!("{trap} ulimit -c 0 -f 100; {} {line}; exit $?", get_binary_path());
+    let mut shell = Command::new("bash");
+    shell.args(["-c", &script]).current_dir(runner.get_path(".")).env_clear();
+    shell.env("EPOCHKV_CLUSTER", runner.cluster.get_layout().get_cluster_path());
+    const KILLED_BY_SIGXFSZ: i32 = 128 + 25;
+    run_command(&mut shell, if handles_error { 1 } else { KILLED_BY_SIGXFSZ });
+}
+
+fn list_entries(directory: PathBuf) -> Vec<PathBuf> {
+    let mut paths =
+        Vec::from_iter(fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()));
+    paths.sort();
+    paths
+}
+
+#[tokio::test]
+async fn failed_backup_removes_its_files_and_directories() {
+    let runner = start_source().await;
+    fs::create_dir(runner.get_path("existing")).unwrap();
+    run_with_size_limit(&runner, "backup existing", true);
+    assert_eq!(list_entries(runner.get_path("existing")), [] as [PathBuf; 0]);
+    runner.run_line("backup existing", 0);
+    // A refused command owns no file.
+    runner.run_line("backup existing", 2);
+    fs::remove_file(runner.get_path("existing/manifest.json")).unwrap();
+    runner.run_line("backup existing", 2);
+    assert_eq!(list_entries(runner.get_path("existing")).len(), 3);
+
+    let full = runner.run_json(FULL_BACKUP_LINE, 0);
+    run_with_size_limit(&runner, FULL_BACKUP_LINE, true);
+    assert_eq!(list_entries(runner.get_path("series")).len(), 1);
+    assert_eq!(runner.run_json("backup series --series", 0)["base"], full["location"]);
+}
+
+#[tokio::test]
+async fn series_removes_the_files_of_a_killed_run_and_not_those_of_a_running_one() {
+    let runner = start_source().await;
+    runner.run_line(FULL_BACKUP_LINE, 0);
+    run_with_size_limit(&runner, FULL_BACKUP_LINE, false);
+    let killed_chain = list_entries(runner.get_path("series")).remove(1);
+    // The next run may start in the same second.
+    let killed = killed_chain.join("000001-20200101T000000Z");
+    fs::rename(list_entries(killed_chain.clone()).remove(0), &killed).unwrap();
+    let interrupted_removal = killed_chain.join("000002-20200101T000001Z.abandoned");
+    fs::create_dir(&interrupted_removal).unwrap();
+
+    let claim = File::open(killed.join("unfinished")).unwrap();
+    claim.lock().unwrap();
+    run_with_size_limit(&runner, FULL_BACKUP_LINE, true);
+    assert_eq!(list_entries(killed_chain.clone()), [killed]);
+    // A concurrent test's child process may have inherited the descriptor.
+    claim.unlock().unwrap();
+    assert!(runner.run_json("backup series --series", 0)["base"].is_string());
+    assert!(!killed_chain.exists());
+    assert_eq!(runner.run_json("restore --dry-run series", 0)["key_count"], 1);
+}
+
+#[tokio::test]
+async fn series_removes_surplus_chains_before_a_full_backup_needs_their_space() {
+    let runner = start_source().await;
+    // As if the second run had been killed before its removal.
+    runner.run_line(FULL_BACKUP_LINE, 0);
+    runner.run_line(FULL_BACKUP_LINE, 0);
+    let chains = list_entries(runner.get_path("series"));
+    run_with_size_limit(&runner, &format!("{FULL_BACKUP_LINE} --keep-chains 1"), true);
+    assert_eq!(list_entries(runner.get_path("series")), chains[1..]);
+}
+
+#[test]
+fn timer_unit_ends_a_run_that_hangs() {
+    // The default of a oneshot service is no timeout.
+    let unit = include_str!("../../../../deploy/epochkv-backup.service");
+    let timeout = unit.lines().find_map(|line| line.strip_prefix("TimeoutStartSec="));
+    assert!(!humantime::parse_duration(timeout.unwrap()).unwrap().is_zero());
+}
