@@ -30,13 +30,19 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`restore` exited with 0 although the target had answered a removed ID](backups/restore-ignored-removed-ids.md) | Fixed |
 | A | [`restore` exited with 0 without a key](backups/restore-omits-keys.md) | Fixed |
 | B | [A backup failed at its end if its only endpoint had died](backups/backup-endpoint-dies.md) | Fixed |
+| B | [A backup failed unless it reached every coordinator](backups/backup-needs-every-coordinator.md) | Fixed |
 | B | [A removed ID got `TRYAGAIN` after the restore of a salvage](backups/restore-returned-before-cutoff.md) | Partly fixed at 0.3.0 |
 | B | [A restore fails on a link that slows down](backups/restore-fails-when-link-slows.md) | Partly fixed |
 | B | [A restore filled one copyset of a cluster that had room](backups/restore-fills-one-copyset.md) | Partly fixed at 0.3.0 |
 | B | [A restore over a slow link fails, and uses up its target](backups/restore-fails-on-slow-link.md) | Fixed |
 | B | [At a round trip of 400 ms, a backup in dependency order failed](backups/backup-fails-in-dependency-order.md) | Fixed |
+| B | [One transient S3 error failed a backup or restore](backups/s3-requests-not-repeated.md) | Fixed |
+| B | [The files of failed backups ended a series for good](backups/failed-runs-fill-the-volume.md) | Fixed |
+| B | [With 25,000 ranges, no round of a backup fitted into its pause](backups/rounds-outlast-pause.md) | Partly fixed |
 | C | [A backup's further round releases all deferred drains at once](backups/further-pause-releases-all-drains.md) | Open |
+| C | [A chain with missing files displaced a whole one](backups/broken-chain-counts-as-kept.md) | Fixed |
 | C | [A deleted key of the target made the restore of an old backup refuse](backups/restore-refused-deleted-keys.md) | Fixed |
+| C | [An interrupted backup delayed watch events by 17 s](backups/interrupted-backup-delays-watches.md) | Fixed |
 
 ## clients
 
@@ -173,7 +179,9 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A late resumed import treats keys that never had a value as uncertain](import-export/resumed-import-version-floor.md) | Open at 0.3.0 |
 | C | [A write that could not connect printed no JSON](import-export/json-missing-after-refusal.md) | Fixed |
 | C | [An import failed when its only endpoint stopped](import-export/import-reconnects-per-block.md) | Fixed |
+| C | [An import stopped for good at a hold, and blamed the clocks](import-export/import-stops-at-hold.md) | Fixed |
 | C | [An import that resumed a checkpoint of 0.2.0 understated its uncertain records](import-export/old-checkpoint-understates-uncertain-records.md) | Partly fixed at 0.3.0 |
+| C | [An overwriting import left the checkpoint of the interrupted one that it had finished](import-export/checkpoint-of-other-mode.md) | Fixed |
 | C | [Repeated imports of the same keys add nearly empty ranges](import-export/repeated-import-adds-ranges.md) | Open at 0.3.0 |
 | C | [Two ordinary CSV files were imported with a wrong key or value](import-export/csv-mark-and-shifted-row.md) | Fixed |
 

@@ -210,7 +210,11 @@ struct RestoreObserver<'a> {
 impl LoadObserver for RestoreObserver<'_> {
     /// A repeated attempt gives `ConditionFailed` at the restored version, but so does another client's first write to the
     /// key. Any higher version means that the record lost against such a write.
-    fn record_result(&mut self, WriteResult { status, version, .. }: WriteResult) -> Result<()> {
+    fn record_result(
+        &mut self,
+        _: &[u8],
+        WriteResult { status, version, .. }: WriteResult,
+    ) -> Result<()> {
         if status == WriteStatus::Applied {
             return Ok(());
         }

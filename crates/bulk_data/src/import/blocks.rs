@@ -3,6 +3,8 @@
 //! The checkpoint names a block and its request ID before the block's first put. A resumed import
 //! repeats the block with that ID, and gets the original results. Once the ID has expired, only the
 //! keys' states can tell which records were written. The others then start the next block.
+//!
+//! No put replaces a hold. The ID keeps that result after the hold has ended, so such records get a block of their own.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::str::FromStr;
@@ -31,6 +33,7 @@ const MAX_BLOCK_RECORD_COUNT: usize = 1 << 20;
 /// A block's size in bytes is at most this multiple of its limit in records, plus one record.
 const MAX_MEAN_RECORD_SIZE: usize = 256;
 const MAX_CONCURRENT_READ_COUNT: usize = 512;
+const MAX_LISTED_KEY_COUNT: usize = 10;
 
 /// What a resumed import does with a record that the interrupted run may or may not have written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +69,14 @@ struct UncertainRecords {
     last_line_number: u64,
 }
 
+/// The results of a block's puts that leave records unfinished.
+#[derive(Default)]
+struct BlockOutcome {
+    has_expired_id: bool,
+    /// The keys that had to be overwritten, and are holds.
+    hold_keys: BTreeSet<Bytes>,
+}
+
 pub(super) struct BlockWriter<'a> {
     pub load_clients: LoadClients,
     pub admin: &'a AdminClient,
@@ -96,9 +107,11 @@ impl BlockWriter<'_> {
             .zip(records)
             .map(|(index, record)| Ok((index, record?)))
             .filter(|record| !matches!(record, Ok((index, _)) if resumed_indexes.contains(index)));
-        // The records that blocks with an expired ID have left. They precede `records`.
+        // The records that holds, or blocks with an expired ID, have left. They precede `records`.
         let mut unwritten_records = VecDeque::new();
         let mut follows_expired_id = false;
+        // The count of records that holds have refused in `previous_block`.
+        let mut refused_count = 0;
         let mut previous_block = Vec::new();
         // The request ID of `previous_block`, unless it has expired.
         let mut previous_id: Option<Bytes> = None;
@@ -107,15 +120,18 @@ impl BlockWriter<'_> {
         let rate_limited_count = rate.saturating_mul(TARGET_BLOCK_DURATION.as_secs());
         let mut max_count = rate_limited_count.min(FIRST_BLOCK_RECORD_COUNT as u64) as usize;
         loop {
-            let (block, has_expired_id): (Vec<_>, _);
+            let (mut block, outcome): (Vec<_>, _);
             if let Some(StartedBlock { record_count, request_id }) = started_block.take() {
                 block = records.by_ref().take(record_count).collect::<Result<_>>()?;
                 self.checkpoint.mark_conflicts()?;
                 previous_id = Some(request_id.clone().into());
-                has_expired_id = self.write_block(&block, request_id.into()).await?;
+                outcome = self.write_block(&block, request_id.into()).await?;
             } else {
                 let unwritten = std::iter::from_fn(|| unwritten_records.pop_front().map(Ok));
-                block = read_block(&mut unwritten.chain(&mut records), max_count)?;
+                block = match refused_count {
+                    0 => read_block(&mut unwritten.chain(&mut records), max_count)?,
+                    _ => unwritten.take(refused_count).collect::<Result<_>>()?,
+                };
                 loop {
                     if block.is_empty() {
                         receipts.detect_rollback(&self.client).await?;
@@ -137,14 +153,17 @@ impl BlockWriter<'_> {
                 let started_at = Instant::now();
                 let request_id = self.start_block(&block, &finished_indexes, &receipts)?;
                 previous_id = Some(request_id.clone());
-                has_expired_id = self.write_block(&block, request_id).await?;
+                outcome = self.write_block(&block, request_id).await?;
                 max_count = match started_at.elapsed() < TARGET_BLOCK_DURATION {
                     true => MAX_BLOCK_RECORD_COUNT.min(2 * max_count),
                     false => max_count.div_ceil(2),
                 };
             }
+            let BlockOutcome { has_expired_id, hold_keys } = outcome;
             if has_expired_id && follows_expired_id {
-                return Err(create_status_error(WriteStatus::IdExpired));
+                return Err(Error::Precondition(
+                    "a put had status IdExpired; check the nodes' clocks".into(),
+                ));
             }
             follows_expired_id = has_expired_id;
             if has_expired_id {
@@ -154,6 +173,18 @@ impl BlockWriter<'_> {
                     finished_indexes.remove(&record.0);
                     unwritten_records.push_front(record);
                 }
+                refused_count = 0;
+            } else if hold_keys.is_empty() {
+                refused_count = 0;
+            } else if refused_count > 0 {
+                return Err(create_hold_error(&hold_keys));
+            } else {
+                let refused = Vec::from_iter(
+                    block.extract_if(.., |(_, record)| hold_keys.contains(&record.key)),
+                );
+                refused_count = refused.len();
+                finished_indexes.extend(block.iter().map(|(index, _)| index));
+                refused.into_iter().rev().for_each(|record| unwritten_records.push_front(record));
             }
             previous_block = block;
         }
@@ -184,16 +215,20 @@ impl BlockWriter<'_> {
         Ok(request_id)
     }
 
-    /// Returns whether `request_id` has expired. In that case it counts no record of `block`.
-    async fn write_block(&mut self, block: &[IndexedRecord], request_id: Bytes) -> Result<bool> {
+    /// If `request_id` has expired, it counts no record of `block`.
+    async fn write_block(
+        &mut self,
+        block: &[IndexedRecord],
+        request_id: Bytes,
+    ) -> Result<BlockOutcome> {
         let commands =
             block.iter().map(|(_, record)| create_put(record, self.get_condition(), &request_id));
         let initial_summary = self.summary;
-        let has_expired_id = self.write_puts(commands.collect()).await?;
-        if has_expired_id {
+        let outcome = self.write_puts(commands.collect()).await?;
+        if outcome.has_expired_id {
             self.summary = initial_summary;
         }
-        Ok(has_expired_id)
+        Ok(outcome)
     }
 
     /// Sends `block` again, which writes only the records that a rollback from before its receipts has lost.
@@ -205,22 +240,25 @@ impl BlockWriter<'_> {
             resumed_count: summary.get_finished_count() - block.len() as u64,
             ..summary
         };
-        let has_expired_id = self.write_block(block, request_id).await;
+        let outcome = self.write_block(block, request_id).await;
         self.summary = summary;
-        match has_expired_id? {
-            true => Err(Error::Precondition(
+        match outcome? {
+            BlockOutcome { has_expired_id: true, .. } => Err(Error::Precondition(
                 "a node has restarted during a block whose request ID has expired since".into(),
             )),
-            false => Ok(()),
+            BlockOutcome { hold_keys, .. } if !hold_keys.is_empty() => {
+                Err(create_hold_error(&hold_keys))
+            }
+            _ => Ok(()),
         }
     }
 
-    /// Returns whether the request ID of any of `commands` has expired.
-    async fn write_puts(&mut self, commands: Vec<Command>) -> Result<bool> {
+    async fn write_puts(&mut self, commands: Vec<Command>) -> Result<BlockOutcome> {
         let mut observer = PutObserver {
             initial_count: self.summary.get_finished_count(),
             summary: &mut self.summary,
-            has_expired_id: false,
+            overwrites: self.options.overwrites,
+            outcome: BlockOutcome::default(),
             progress: self.progress,
         };
         let commands = commands.into_iter().map(Ok);
@@ -228,7 +266,7 @@ impl BlockWriter<'_> {
         self.may_have_effect = true;
         // Another import can have started during the puts.
         self.checkpoint.mark_conflicts()?;
-        Ok(observer.has_expired_id)
+        Ok(observer.outcome)
     }
 
     /// Returns the records of `block` that still need a put according to their keys' states, in
@@ -327,25 +365,43 @@ fn create_put(record: &Record, condition: Condition, request_id: &Bytes) -> Comm
     Command { key: record.key.clone(), request_id: request_id.clone(), operation }
 }
 
-fn create_status_error(status: WriteStatus) -> Error {
-    Error::Precondition(format!("a put had status {status:?}; check the nodes' clocks"))
+fn create_hold_error(hold_keys: &BTreeSet<Bytes>) -> Error {
+    let listed_keys = Vec::from_iter(
+        hold_keys.iter().take(MAX_LISTED_KEY_COUNT).map(|key| String::from_utf8_lossy(key)),
+    );
+    Error::Precondition(format!(
+        "--overwrite cannot replace a hold: hold_count is {}, with the keys {listed_keys:?}; run the same command \
+         once they have ended, or import a file without their records",
+        hold_keys.len()
+    ))
 }
 
 struct PutObserver<'a> {
     summary: &'a mut ImportSummary,
     /// The count of finished records before the first put.
     initial_count: u64,
-    has_expired_id: bool,
+    overwrites: bool,
+    outcome: BlockOutcome,
     progress: &'a dyn ProgressReporter,
 }
 
 impl LoadObserver for PutObserver<'_> {
-    fn record_result(&mut self, result: WriteResult) -> Result<()> {
+    fn record_result(&mut self, key: &[u8], result: WriteResult) -> Result<()> {
         match result.status {
             WriteStatus::Applied => self.summary.written_count += 1,
-            WriteStatus::ConditionFailed => self.summary.existing_count += 1,
-            WriteStatus::IdExpired => self.has_expired_id = true,
-            status => return Err(create_status_error(status)),
+            WriteStatus::KeyIsHold if self.overwrites => {
+                _ = self.outcome.hold_keys.insert(Bytes::copy_from_slice(key))
+            }
+            WriteStatus::ConditionFailed | WriteStatus::KeyIsHold => {
+                self.summary.existing_count += 1
+            }
+            WriteStatus::IdExpired => self.outcome.has_expired_id = true,
+            status => {
+                let key = String::from_utf8_lossy(key);
+                return Err(Error::Precondition(format!(
+                    "the put of key {key:?} had status {status:?}"
+                )));
+            }
         }
         Ok(())
     }

@@ -82,7 +82,7 @@ pub(super) struct Checkpoint {
     former_cluster_name: Option<String>,
     path_hash: Option<u64>,
     entry_hash: Option<u64>,
-    /// The checkpoints of interrupted imports of the input's earlier content, whose finished records this one may overwrite.
+    /// The checkpoints of interrupted imports of the input's earlier content or mode, whose finished records this one may overwrite.
     superseded: Vec<(PathBuf, Content)>,
     locks: Vec<ImportLock>,
 }
@@ -151,10 +151,12 @@ impl Checkpoint {
         Ok(checkpoint)
     }
 
+    /// An overwriting import also does all the work of one that keeps existing values. The reverse leaves work to resume.
     fn supersedes(&self, content: &Content) -> bool {
         let identity = &content.identity;
         identity.cluster_id == self.identity.cluster_id
-            && identity.content_hash != self.identity.content_hash
+            && (identity.content_hash != self.identity.content_hash
+                || (self.identity.overwrites && !identity.overwrites))
     }
 
     /// Locks and lists the checkpoints in `state_directory` that this import supersedes, unless their import still runs.
@@ -165,7 +167,9 @@ impl Checkpoint {
                 let has_same_path = (self.path_hash.is_some()
                     && content.path_hash == self.path_hash)
                     || (self.entry_hash.is_some() && content.entry_hash == self.entry_hash);
-                (has_same_path && self.supersedes(&content)).then_some(content)
+                let has_same_records = content.identity.content_hash == self.identity.content_hash;
+                ((has_same_path || has_same_records) && self.supersedes(&content))
+                    .then_some(content)
             };
             // The file can change until it is locked.
             if read_superseded().is_some()

@@ -1,5 +1,6 @@
 //! Tells a load that failed without effect from one that may have written records.
 
+use bytes::Bytes;
 use epochkv_client::WriteResult;
 
 use super::LoadObserver;
@@ -13,12 +14,17 @@ pub(super) struct LoadOutcome {
 }
 
 impl LoadOutcome {
-    /// Records the `result` of one command, and passes it to `observer` unless the load has failed.
-    pub fn record_result(&mut self, result: Result<WriteResult>, observer: &mut impl LoadObserver) {
+    /// Records the key and the `result` of one command, and passes it to `observer` unless the load has failed.
+    pub fn record_result(
+        &mut self,
+        result: Result<(Bytes, WriteResult)>,
+        observer: &mut impl LoadObserver,
+    ) {
         self.may_have_effect |=
             !matches!(result, Err(Error::Client(epochkv_client::Error::Refused(_))));
         if !self.has_failed() {
-            self.first_error = result.and_then(|result| observer.record_result(result)).err();
+            self.first_error =
+                result.and_then(|(key, result)| observer.record_result(&key, result)).err();
         }
     }
 

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use epochkv_client::{
     AdminClient, Client, Command, Completion, Reply, Request, Submission, WriteResult,
     create_completion_channel,
@@ -49,8 +50,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(700);
 
 /// Receives the results of [`write_commands`].
 pub(crate) trait LoadObserver {
-    /// Takes the result of one command. An error stops the load.
-    fn record_result(&mut self, result: WriteResult) -> Result<()>;
+    /// Takes the result of one command on `key`. An error stops the load.
+    fn record_result(&mut self, key: &[u8], result: WriteResult) -> Result<()>;
 
     /// Learns that `written_count` commands have results.
     fn record_progress(&mut self, written_count: u64);
@@ -64,12 +65,14 @@ struct Batch {
 
 struct SentBatch {
     sent_at: Instant,
-    command_count: usize,
+    /// Each command's key, until it has a result.
+    keys: Vec<Bytes>,
     unfinished_count: usize,
     byte_count: usize,
 }
 
-/// The batches from the oldest unfinished one on. A submission's tag is its batch's number.
+/// The batches from the oldest unfinished one on. A submission's tag is its batch's number times
+/// [`MAX_BATCH_COMMAND_COUNT`], plus its index there.
 struct Window {
     batches: VecDeque<SentBatch>,
     first_number: u64,
@@ -209,18 +212,20 @@ impl Window {
         self.in_flight_bytes += byte_count;
         self.batches.push_back(SentBatch {
             sent_at: Instant::now(),
-            command_count,
+            keys: commands.iter().map(|command| command.key.clone()).collect(),
             unfinished_count: command_count,
             byte_count,
         });
-        commands
-            .into_iter()
-            .map(|command| Submission::new(number, Request::Write(command)))
+        (number * MAX_BATCH_COMMAND_COUNT as u64..)
+            .zip(commands)
+            .map(|(tag, command)| Submission::new(tag, Request::Write(command)))
             .collect()
     }
 
-    fn finish_command(&mut self, completion: Completion) -> Result<WriteResult> {
-        let batch = &mut self.batches[(completion.tag - self.first_number) as usize];
+    fn finish_command(&mut self, completion: Completion) -> Result<(Bytes, WriteResult)> {
+        let (tag, stride) = (completion.tag, MAX_BATCH_COMMAND_COUNT as u64);
+        let batch = &mut self.batches[(tag / stride - self.first_number) as usize];
+        let key = std::mem::take(&mut batch.keys[(tag % stride) as usize]);
         batch.unfinished_count -= 1;
         self.in_flight_count -= 1;
         if batch.unfinished_count == 0 {
@@ -229,7 +234,7 @@ impl Window {
         let latency = completion.completed_at.saturating_duration_since(batch.sent_at);
         self.min_latency = self.min_latency.min(latency);
         let is_queued = latency - self.min_latency > MAX_QUEUE_DELAY;
-        let size = batch.byte_count.div_ceil(batch.command_count);
+        let size = batch.byte_count.div_ceil(batch.keys.len());
         if completion.attempt_count == 1 && !is_queued {
             self.max_count = MAX_WINDOW.min(self.max_count + 1);
             self.max_bytes = MAX_IN_FLIGHT_BYTES.min(self.max_bytes + size);
@@ -238,7 +243,7 @@ impl Window {
             self.max_bytes = MIN_IN_FLIGHT_BYTES.max(self.max_bytes.saturating_sub(size));
         }
         match completion.outcome? {
-            Reply::Write(result) => Ok(result),
+            Reply::Write(result) => Ok((key, result)),
             _ => unreachable!("the client checks the reply's variant"),
         }
     }
@@ -246,7 +251,7 @@ impl Window {
     fn remove_finished_batches(&mut self, observer: &mut impl LoadObserver) {
         while let Some(batch) = self.batches.pop_front_if(|batch| batch.unfinished_count == 0) {
             self.first_number += 1;
-            self.written_count += batch.command_count as u64;
+            self.written_count += batch.keys.len() as u64;
             observer.record_progress(self.written_count);
         }
     }
@@ -339,14 +344,14 @@ mod tests {
                 window.add_batch(batch);
                 window.batches.back_mut().unwrap().sent_at = now;
             }
-            let SentBatch { sent_at, command_count, byte_count, .. } = window.batches[index];
+            let SentBatch { sent_at, unfinished_count, byte_count, .. } = window.batches[index];
             now += Duration::from_secs_f64(byte_count as f64 / bytes_per_s);
             max_latency = max_latency.max(now - sent_at);
-            for _ in 0..command_count {
+            for command_index in 0..unfinished_count {
                 // The window does not depend on the outcome.
                 let outcome = Err(Error::Refused(Refusal::new(RefusalReason::Unavailable, "")));
                 _ = window.finish_command(Completion {
-                    tag: index as u64,
+                    tag: (index * MAX_BATCH_COMMAND_COUNT + command_index) as u64,
                     outcome,
                     attempt_count: 1,
                     completed_at: now,

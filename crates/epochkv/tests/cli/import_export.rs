@@ -356,6 +356,40 @@ async fn import_of_the_edited_file_supersedes_an_interrupted_one() {
 }
 
 #[tokio::test]
+async fn overwriting_import_supersedes_an_interrupted_one_that_keeps_values() {
+    let runner = interrupt_import("").await;
+    runner.run_line("import a.csv --overwrite", 0);
+    runner.run_line("del cap/000000", 0);
+    assert_eq!(runner.run_json("import a.csv", 0)["resumed_count"], 0);
+    runner.run_line("get cap/000000", 0);
+}
+
+#[tokio::test]
+async fn import_keeps_a_hold_and_overwrites_its_key_only_after_its_end() {
+    let runner = Runner::start(1).await;
+    // The hold is in the first of two blocks.
+    let content = create_counter_csv(20_000);
+    runner.write_file("a.csv", &content);
+    runner.run_line("put leg 10", 0);
+    runner.run_line("hold create cap/000700 leg 1 --ttl 1h --request-id hold", 0);
+    let summary = runner.run_json("import a.csv", 0);
+    assert_eq!(
+        (&summary["written_count"], &summary["existing_count"]),
+        (&19_999.into(), &1.into())
+    );
+
+    runner.run_line("put cap/019999 replaced", 0);
+    for _ in 0..2 {
+        runner.run_line("import a.csv --overwrite", 4).assert_error_contains("[\"cap/000700\"]");
+    }
+    runner.run_line("put cap/000701 later", 0);
+    runner.run_line("hold release cap/000700 hold", 0);
+    runner.run_line("import a.csv --overwrite", 0);
+    let expected = content.replace("cap/000701,500", "cap/000701,later");
+    assert!(runner.run_line("export --prefix cap/", 0).stdout == expected.as_bytes());
+}
+
+#[tokio::test]
 async fn import_supersedes_a_checkpoint_of_its_path_in_the_state_directory() {
     let (runner, other) = (Runner::start(1).await, interrupt_import("").await);
     // The checkpoint of the other cluster keeps `a.csv.progress`.
