@@ -8,6 +8,7 @@
 
 **Fix.** At most 4,096 calls are unanswered at a time, and a member with 1,024 is asked last. An administrator's command also extends the pause each second in which a read has finished,
 up to 2 ms per range and failed round, through connections that carry no copies. The original case then succeeded after 100 s; without transactions it had taken 95 s.
+With 100,000 ranges and no delays, the rounds with a pause took about 35 s and gave a snapshot; a time limit ended that run while it wrote the final files.
 
 **Rejected.** Reading only the changed ranges: nothing but a linearizable read shows that a range has admitted no part. Batched calls would lower the cost per range, and still leave a count of ranges at which no backup succeeds.
 An extension without a limit would let a stalled range or a slow link fill the queues.
