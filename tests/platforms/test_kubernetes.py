@@ -1,4 +1,4 @@
-"""Checks the manifests against Kubernetes' schemas, and runs their pods as local processes."""
+"""Checks the manifests and the systemd unit, and runs the manifests' pods as local processes."""
 
 import contextlib
 import os
@@ -12,7 +12,8 @@ from pathlib import Path
 import kubernetes_validate
 import yaml
 
-MANIFEST = (Path(__file__).parents[2] / "deploy/kubernetes.yaml").read_text()
+REPOSITORY = Path(__file__).parents[2]
+MANIFEST = (REPOSITORY / "deploy/kubernetes.yaml").read_text()
 POD_DOMAIN = ".epochkv-nodes.epochkv.svc.cluster.local"
 EPOCHKV = os.environ["EPOCHKV"]
 
@@ -22,6 +23,29 @@ def test_manifests_match_the_schemas():
     assert len(resources) == 5
     for resource in resources:
         kubernetes_validate.validate(resource, "1.31", strict=True)
+
+
+def test_controller_deletes_no_pod_for_an_update():
+    resources = {resource["kind"]: resource for resource in yaml.safe_load_all(MANIFEST)}
+    assert resources["StatefulSet"]["spec"].get("updateStrategy") == {"type": "OnDelete"}
+
+
+def test_unit_can_write_the_directories_of_the_manual():
+    unit = (REPOSITORY / "deploy/epochkv.service").read_text()
+    manual = (REPOSITORY / "docs/operate/deploy.md").read_text()
+
+    def list_values(name, text):
+        return " ".join(re.findall(rf"^{name}=(.*)", text, re.MULTILINE)).split()
+
+    writable_paths = {f"/var/lib/{name}" for name in list_values("StateDirectory", unit)}
+    writable_paths |= {f"/run/{name}" for name in list_values("RuntimeDirectory", unit)}
+    writable_paths |= set(list_values("ReadWritePaths", manual)) & set(
+        list_values("RequiresMountsFor", manual)
+    )
+    pattern = r'^(?:data|marker)_directory ?= ?"?(/[\w/-]+)'
+    paths = set(re.findall(pattern, manual, re.IGNORECASE | re.MULTILINE))
+    assert len(paths) == 3
+    assert paths <= writable_paths
 
 
 class Pod:
@@ -100,6 +124,7 @@ def test_pods_form_a_cluster_and_keep_its_data_through_an_update(tmp_path):
         run_command("cluster", "init")
         for count, pod in enumerate(pods, start=1):
             run_command("add", "counter", "1")
+            run_command("cluster", "can-stop", str(ordinals[count - 1]), "--wait", "1m")
             pod.stop()
             pod.start()
             pod.wait_for_probe("readinessProbe")

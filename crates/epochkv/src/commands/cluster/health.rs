@@ -2,8 +2,8 @@
 
 use std::io;
 
-use epochkv_api::{Health, Problem};
-use epochkv_client::{RangeHealth, RangeReport, Survey};
+use epochkv_api::{Health, NodeId, Problem};
+use epochkv_client::{NodeReport, RangeHealth, RangeReport, Survey};
 use serde_json::{Value, json};
 
 use crate::output::{format_count, print_line};
@@ -31,6 +31,16 @@ impl Assessment {
 
     pub fn get_health(&self) -> Health {
         Health::from_problems(&self.problems)
+    }
+
+    pub fn find_node(&self, id: NodeId) -> Option<&NodeReport> {
+        self.survey.nodes.iter().find(|node| node.entry.info.id == id)
+    }
+
+    /// Returns whether the node `id` is ready, and no range waits for it.
+    pub fn is_voting_everywhere(&self, id: NodeId) -> bool {
+        self.find_node(id).is_some_and(|node| node.status.as_ref().is_ok_and(|s| s.is_ready))
+            && self.ranges.iter().all(|range| !range.awaited_nodes.contains(&id))
     }
 
     pub fn iter_ranges(&self) -> impl Iterator<Item = (&RangeReport, &RangeHealth)> {

@@ -29,6 +29,16 @@ const MIN_SUMMARY_TIMEOUT: Duration = Duration::from_secs(3);
 /// The arguments of `cluster status`.
 #[derive(Debug, clap::Args)]
 pub struct StatusArguments {
+    /// Let the exit status and --wait depend only on whether this node is ready, and votes in all its ranges
+    #[arg(long, value_name = "ID")]
+    node: Option<u32>,
+    #[command(flatten)]
+    survey: SurveyArguments,
+}
+
+/// The arguments that `cluster status` and `cluster can-stop` share.
+#[derive(Debug, clap::Args)]
+struct SurveyArguments {
     /// Ask again for this long while the answer is negative; the default outlasts a switch
     #[arg(long, default_value = "1500ms", value_name = "DURATION")]
     #[arg(value_parser = humantime::parse_duration)]
@@ -42,7 +52,7 @@ pub struct CanStopArguments {
     #[arg(required = true, value_name = "NODE")]
     nodes: Vec<u32>,
     #[command(flatten)]
-    status: StatusArguments,
+    survey: SurveyArguments,
 }
 
 /// Returns the first survey that passes `is_final`, or the last one within `timeout`.
@@ -62,16 +72,34 @@ async fn survey_until(
     }
 }
 
+/// Returns a usage error unless all `nodes` are in the node list.
+fn check_listed(nodes: &[NodeId], assessment: &Assessment) -> Result<()> {
+    match nodes.iter().find(|&&id| assessment.find_node(id).is_none()) {
+        Some(id) => Err(ExitStatus::Usage.into_error(format!("node {id} is not in the cluster"))),
+        None => Ok(()),
+    }
+}
+
 pub(super) async fn run_status(
     arguments: StatusArguments,
     admin: &AdminClient,
     connection: &ConnectionOptions,
 ) -> Result<ExitStatus> {
-    let started_at = Instant::now();
-    let is_healthy = |assessment: &Assessment| assessment.get_health() == Health::Healthy;
-    let mut assessment = survey_until(admin, arguments.wait, is_healthy).await?;
-    let summary_timeout =
-        arguments.wait.saturating_sub(started_at.elapsed()).max(MIN_SUMMARY_TIMEOUT);
+    let (started_at, wait, node) =
+        (Instant::now(), arguments.survey.wait, arguments.node.map(NodeId));
+    let is_healthy = |assessment: &Assessment| match node {
+        Some(node) => assessment.is_voting_everywhere(node),
+        None => assessment.get_health() == Health::Healthy,
+    };
+    let is_final = |assessment: &Assessment| {
+        is_healthy(assessment) || check_listed(node.as_slice(), assessment).is_err()
+    };
+    let mut assessment = survey_until(admin, wait, is_final).await?;
+    check_listed(node.as_slice(), &assessment)?;
+    let summary_timeout = match node {
+        Some(_) => MIN_SUMMARY_TIMEOUT,
+        None => wait.saturating_sub(started_at.elapsed()).max(MIN_SUMMARY_TIMEOUT),
+    };
     let get_summary = async {
         loop {
             match admin.get_summary().await {
@@ -266,12 +294,8 @@ pub(super) async fn run_can_stop(
 ) -> Result<ExitStatus> {
     let nodes: Vec<_> = arguments.nodes.into_iter().map(NodeId).collect();
     let is_safe = |assessment: &Assessment| list_endangered_ranges(assessment, &nodes).is_empty();
-    let assessment = survey_until(admin, arguments.status.wait, is_safe).await?;
-    let survey = &assessment.survey;
-    let is_listed = |id: &NodeId| survey.nodes.iter().any(|node| node.entry.info.id == *id);
-    if let Some(id) = nodes.iter().find(|id| !is_listed(id)) {
-        return Err(ExitStatus::Usage.into_error(format!("node {id} is not in the cluster")));
-    }
+    let assessment = survey_until(admin, arguments.survey.wait, is_safe).await?;
+    check_listed(&nodes, &assessment)?;
     let ranges = list_endangered_ranges(&assessment, &nodes);
     let names = join_items(&nodes, ", ");
     if is_json {
