@@ -188,3 +188,22 @@ def test_new_client_passes_a_region_of_silent_endpoints(cluster: Cluster, prefix
         silent_endpoints = [f"127.0.0.1:{server.getsockname()[1]}"] * 18
         with Client([*silent_endpoints, *cluster.list_endpoints()]) as client:
             assert client.add(prefix, 1).counter == 1
+
+
+@pytest.mark.parametrize("endpoint", ["http://127.0.0.1:7000", "127.0.0.1", "a:1,b:2", "a:1/"])
+def test_endpoint_must_be_a_host_with_a_port(endpoint: str) -> None:
+    with pytest.raises(ValueError, match="is not host:port"):
+        Client([endpoint])
+
+
+def test_client_ignores_web_proxies(
+    cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with start_proxy(cluster.list_endpoints()[0]) as proxy:
+        for name in ("no_proxy", "no_grpc_proxy"):
+            monkeypatch.delenv(name, raising=False)
+        for name in ("http_proxy", "https_proxy"):
+            monkeypatch.setenv(name, f"http://{proxy.address}")
+        with Client(cluster.list_endpoints(), timeout_s=TIMEOUT_S) as client:
+            client.put(prefix, b"value")
+        assert proxy.connection_count == 0

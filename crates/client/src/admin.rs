@@ -34,6 +34,7 @@ pub struct AdminClient {
 impl AdminClient {
     /// Creates a client, which connects on first use.
     pub fn new(options: ClientOptions) -> Result<Self, Error> {
+        options.check_endpoints()?;
         Ok(Self::from_connector(Connector::new(options)?))
     }
 

@@ -52,7 +52,7 @@ pub use epochkv_kv::{
 };
 pub use error::{Error, Refusal, RefusalReason};
 pub use node_client::{BackupStream, CopyQuery, NodeClient};
-pub use options::{ClientOptions, TlsOptions, Token};
+pub use options::{ClientOptions, TlsOptions, Token, parse_endpoint};
 pub use procedures::{
     NodeReport, RangeReport, Survey, Verification, VerificationFailure, WaitOptions,
 };

@@ -2,6 +2,8 @@
 
 use std::{fmt, path::PathBuf, time::Duration};
 
+use crate::Refusal;
+
 /// Where the cluster is, and how to talk to it.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
@@ -39,6 +41,28 @@ impl ClientOptions {
     /// Returns the default options with these endpoints.
     pub fn new(endpoints: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self { endpoints: endpoints.into_iter().map(Into::into).collect(), ..Self::default() }
+    }
+
+    /// Refuses an endpoint that is not `HOST:PORT`.
+    pub(crate) fn check_endpoints(&self) -> Result<(), Refusal> {
+        self.endpoints.iter().try_for_each(|endpoint| {
+            parse_endpoint(endpoint).map(drop).map_err(|reason| {
+                Refusal::invalid(format!("endpoint {endpoint:?} is invalid: {reason}"))
+            })
+        })
+    }
+}
+
+/// Returns `text` if it is `HOST:PORT`. A URL would be resolved as a host name, and a missing port would mean port 80.
+pub fn parse_endpoint(text: &str) -> Result<String, &'static str> {
+    let is_host = |host: &str| match host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'))
+    {
+        Some(ipv6_address) => ipv6_address.contains(':'),
+        None => !host.is_empty() && !host.contains([':', '/', ',', '@', ' ']),
+    };
+    match text.rsplit_once(':') {
+        Some((host, port)) if is_host(host) && port.parse::<u16>().is_ok() => Ok(text.into()),
+        _ => Err("expected HOST:PORT without a scheme, for example 127.0.0.1:7000"),
     }
 }
 

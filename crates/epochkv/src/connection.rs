@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::parser::ValueSource;
 use epochkv_client::{
     AdminClient, Client, ClientOptions, ClusterFile, Error, Refusal, RefusalReason, TlsOptions,
-    Token,
+    Token, parse_endpoint,
 };
 use tokio::net::TcpStream;
 
@@ -173,14 +173,6 @@ impl ConnectionOptions {
 pub async fn check_region(admin: &AdminClient, region: Option<&str>) -> Result<()> {
     let Some(region) = region else { return Ok(()) };
     admin.check_region(region).await.map_err(convert_option_error)
-}
-
-/// Requires a port, so that the client does not try port 80.
-pub fn parse_endpoint(text: &str) -> Result<String, &'static str> {
-    match text.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(text.into()),
-        _ => Err("expected HOST:PORT, for example 127.0.0.1:7000"),
-    }
 }
 
 /// Returns once every endpoint refuses TCP connections.

@@ -4,6 +4,7 @@ import contextlib
 import math
 import os
 import random
+import re
 import sys
 import threading
 import time
@@ -37,6 +38,7 @@ _PROBE_INTERVAL_S = 0.5
 # A search for a responsive endpoint asks this many times more of them in each round.
 _SEARCH_GROWTH_FACTOR = 4
 _SEARCH_ROUNDS_PER_ATTEMPT = 8
+_ENDPOINT_PATTERN = re.compile(r"(\[[^]]+\]|[^:/,@\s]+):\d{1,5}")
 _CHANNEL_OPTIONS = [
     # The pings find a dead idle connection, and keep a NAT from forgetting a live one.
     ("grpc.keepalive_time_ms", 10_000),
@@ -46,6 +48,8 @@ _CHANNEL_OPTIONS = [
     ("grpc.http2.max_pings_without_data", 0),
     # Otherwise a new channel would share the connection of the one that it replaces.
     ("grpc.use_local_subchannel_pool", 1),
+    # Otherwise `http_proxy` or `https_proxy` would send the calls, and the token, to a web proxy.
+    ("grpc.enable_http_proxy", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
     ("grpc.max_receive_message_length", 16 << 20),
@@ -107,6 +111,8 @@ class _Endpoint:
     def __init__(self, address: str, root_certificates: bytes | None) -> None:
         if not isinstance(address, str | bytes):
             raise TypeError(f"endpoint {address!r} is not a host:port string")
+        if not _ENDPOINT_PATTERN.fullmatch(os.fsdecode(address)):
+            raise ValueError(f"endpoint {address!r} is not host:port without a scheme")
         self.address = address
         self._root_certificates = root_certificates
         self._channel: grpc.Channel | None = None

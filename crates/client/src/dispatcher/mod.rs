@@ -120,6 +120,7 @@ impl Dispatcher {
                 format!("max_in_flight {} exceeds {MAX_PENDING_COUNT}", options.max_in_flight);
             return Err(Refusal::invalid(message).into());
         }
+        options.check_endpoints()?;
         let connector = Connector::new(options)?;
         let mut admin = AdminClient::from_connector(connector.clone());
         let answer = admin.get_directory_delta(0).await?;

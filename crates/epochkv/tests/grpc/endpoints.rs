@@ -70,3 +70,25 @@ async fn elapsed_time_counts_toward_the_timeout() {
     let outcome = tokio::time::timeout(TIMEOUT / 2, request).await.unwrap();
     assert_refused(outcome, RefusalReason::Unavailable, "no result within timeout");
 }
+
+#[tokio::test]
+async fn endpoint_must_be_a_host_with_a_port() {
+    for endpoint in ["127.0.0.1:7000", "node_1.example.com:443", "[::1]:7000"] {
+        assert!(AdminClient::new(ClientOptions::new([endpoint])).is_ok(), "{endpoint}");
+    }
+    for endpoint in
+        ["http://localhost:1", "http://[::1]:1", "localhost", ":1", "localhost:1,localhost:2"]
+    {
+        let options = ClientOptions::new([endpoint]);
+        assert_refused(
+            AdminClient::new(options.clone()).map(drop),
+            RefusalReason::Invalid,
+            "HOST:PORT",
+        );
+        assert_refused(
+            Client::connect(options).await.map(drop),
+            RefusalReason::Invalid,
+            "HOST:PORT",
+        );
+    }
+}

@@ -9,13 +9,12 @@ use epochkv_api::{
     ClusterSummary, ClusterVersion, DiskTrust, NodeEntry, NodeId, NodeInfo, NodeState, NodeStatus,
     OperatorCommand,
 };
-use epochkv_client::{AdminClient, Error, NodeClient, Survey, find_blocked_drains};
+use epochkv_client::{AdminClient, Error, NodeClient, Survey, find_blocked_drains, parse_endpoint};
 use epochkv_local_cluster::{initialize_cluster_with, retry_call, wait_until_ready};
 use futures::future::{join_all, select_ok};
 use serde_json::json;
 
 use super::executed_changes::ExecutedChanges;
-use crate::connection::parse_endpoint;
 use crate::exit_status::{ExitStatus, convert_cluster_error};
 use crate::output::{format_count, join_items, note_output_error, print_outcome};
 use crate::progress::WaitArguments;
