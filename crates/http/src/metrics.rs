@@ -104,13 +104,15 @@ impl Collector for Snapshot {
 impl Snapshot {
     fn encode_node(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let node = &self.node;
+        // Prometheus's classic text format lacks the type `info`.
         encoder
-            .encode_descriptor("node", "The node's identity.", None, MetricType::Info)?
-            .encode_info(&[
+            .encode_descriptor("node_info", "The node's identity.", None, MetricType::Gauge)?
+            .encode_family(&[
                 ("node", node.info.id.to_string()),
                 ("region", node.info.region.clone()),
                 ("version", env!("CARGO_PKG_VERSION").to_owned()),
-            ])?;
+            ])?
+            .encode_gauge(&1)?;
         encode_gauges(
             encoder,
             [

@@ -1,5 +1,7 @@
 //! Health checks, metrics, the dashboard's data, and roles.
 
+use std::collections::BTreeSet;
+
 use serde_json::Value;
 
 use super::node::{ADMIN_TOKEN, READ_TOKEN, REQUIRE_TOKENS, TestNode, WRITE_TOKEN};
@@ -67,6 +69,14 @@ fn metrics_count_the_requests_of_every_interface() {
     ] {
         assert!(body.contains(expected), "{expected} is not in:\n{body}");
     }
+}
+
+#[test]
+fn metrics_have_only_types_of_the_classic_text_format() {
+    let body = TestNode::start("").get_http("/metrics", None).body;
+    let lines = body.lines().filter(|line| line.starts_with("# TYPE "));
+    let types = BTreeSet::from_iter(lines.filter_map(|line| line.rsplit(' ').next()));
+    assert_eq!(types, ["counter", "gauge", "histogram"].into());
 }
 
 #[test]
