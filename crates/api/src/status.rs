@@ -58,7 +58,8 @@ pub struct NodeStatus {
     /// The replicas in which nothing expires, because a restore has not finished.
     #[serde(default)]
     pub paused_expiry_replica_count: u32,
-    /// The count of keys that refuse requests, because a transaction waits for another range.
+    /// The count of keys that refuse requests, because a transaction waits for another range. Replicas without a
+    /// majority or a vote count none.
     #[serde(default)]
     pub stalled_key_count: u64,
     /// The one that has waited longest.
@@ -217,6 +218,9 @@ pub struct ReplicaStatus {
     pub target_nodes: Vec<NodeId>,
     /// The count of present keys.
     pub key_count: u64,
+    /// This replica's part of [`NodeStatus::stalled_key_count`].
+    #[serde(default)]
+    pub stalled_key_count: u64,
     /// The memory that keys, values, tombstones and request records use.
     pub data_bytes: u64,
     /// The count of request IDs that never expire.

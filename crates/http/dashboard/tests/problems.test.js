@@ -278,6 +278,19 @@ test("isolated node", async (context) => {
   await page.locator('#range-map [data-range-health="degraded"]').first().waitFor();
 });
 
+test("isolated node beside a stopped one", async () => {
+  await runCli("fault", "kill", "4");
+  await runCli("fault", "isolate", "5");
+  await waitUntilPassing(async () => {
+    assert.match(await fetchText(5, "/readyz"), /\nno-majority: nodes 1, 2, 3, 4\n/);
+    assert.equal((await listAlerts("EpochkvNodeDown")).length, 1);
+    const unreachable = await listAlerts("EpochkvPeerUnreachable");
+    assert.deepEqual(unreachable.map(({ peer }) => peer).sort(), ["4", "5"]);
+    const [cutOff, stalled] = ["EpochkvNodeCutOff", "EpochkvRangeStalled"].map(listAlerts);
+    assert.deepEqual([(await cutOff)?.map(({ node }) => node), await stalled], [["5"], []]);
+  });
+});
+
 test("one-way partition", async (context) => {
   await runCli("fault", "cut", "2", "4");
   await expectProblem(context, {

@@ -385,8 +385,8 @@ impl Node {
             unverified_replica_count: totals.unverified_count as u32,
             fenced_replica_count: totals.fenced_count as u32,
             paused_expiry_replica_count: totals.paused_expiry_count as u32,
-            stalled_key_count: totals.stalled_key_count,
-            oldest_stalled_key: (totals.stalled_key_count > 0)
+            stalled_key_count: totals.current_key_stall_count,
+            oldest_stalled_key: (totals.current_key_stall_count > 0)
                 .then(|| self.find_oldest_stalled_key())
                 .flatten(),
             data_bytes: totals.data_bytes,
@@ -421,7 +421,8 @@ impl Node {
     }
 
     fn find_oldest_stalled_key(&self) -> Option<epochkv_api::StalledKey> {
-        let stalls = self.ranges.iter().flat_map(|range| range.data.queues.get_stalls());
+        let ranges = self.ranges.iter().filter(|range| range.count_current_key_stalls() > 0);
+        let stalls = ranges.flat_map(|range| range.data.queues.get_stalls());
         let (key, stall) = stalls.min_by_key(|&(key, stall)| (stall.since_us, key))?;
         let route = self.context.find_route(&stall.awaited_key);
         Some(epochkv_api::StalledKey {
@@ -514,6 +515,7 @@ impl Node {
                 .collect(),
             target_nodes: range.iter_learners().collect(),
             key_count: stats.key_count,
+            stalled_key_count: range.count_current_key_stalls(),
             data_bytes: range.data.durable.state.get_memory_use().stored_bytes,
             permanent_id_count: permanent.record_count,
             permanent_id_bytes: permanent.record_bytes,

@@ -163,7 +163,7 @@ impl Range {
         if (trigger.is_some() && needs_holders) || own_index == epoch.coordinator {
             self.query_holders(selected, context);
         }
-        self.update_stall_timer(can_close, context.get_time_us());
+        self.update_stall_timer(can_close, context);
 
         if !can_close {
             self.data.supervision.grace_until_us =

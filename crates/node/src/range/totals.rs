@@ -23,6 +23,8 @@ pub(crate) struct RangeTotals {
     pub possibly_obsolete_count: u64,
     /// The keys that refuse requests, because a vote is missing.
     pub stalled_key_count: u64,
+    /// See [`Range::count_current_key_stalls`].
+    pub current_key_stall_count: u64,
     pub unexecuted_count: u64,
     /// See [`MemoryUse::stored_bytes`].
     pub data_bytes: u64,
@@ -47,6 +49,7 @@ impl RangeTotals {
             paused_expiry_count: range.data.durable.state.is_expiry_paused().into(),
             possibly_obsolete_count: range.may_be_obsolete().into(),
             stalled_key_count: range.data.queues.get_stalls().len() as u64,
+            current_key_stall_count: range.count_current_key_stalls(),
             unexecuted_count: range.replica.get_log().get_unexecuted_count() as u64,
             data_bytes: memory.stored_bytes,
             record_bytes: memory.record_bytes,
@@ -71,6 +74,7 @@ impl RangeTotals {
             paused_expiry_count: replace(|terms| terms.paused_expiry_count),
             possibly_obsolete_count: replace(|terms| terms.possibly_obsolete_count),
             stalled_key_count: replace(|terms| terms.stalled_key_count),
+            current_key_stall_count: replace(|terms| terms.current_key_stall_count),
             unexecuted_count: replace(|terms| terms.unexecuted_count),
             data_bytes: replace(|terms| terms.data_bytes),
             record_bytes: replace(|terms| terms.record_bytes),

@@ -30,6 +30,7 @@ mod salvage;
 mod scripts;
 mod slow_nodes_in_moves;
 mod splits;
+mod status_reports;
 mod switches;
 mod transaction_chains;
 mod transaction_origin;
