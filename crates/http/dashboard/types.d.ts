@@ -69,7 +69,9 @@ interface RangeView extends EpochView {
   members: number[];
   reads_per_s: number;
   writes_per_s: number;
+  stalled_key_count: number;
   last_switch: OpeningView | null;
+  protocol_switch: OpeningView | null;
 }
 
 interface KeyMatch {

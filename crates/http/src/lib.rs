@@ -35,6 +35,7 @@ use epochkv_node::Node;
 use epochkv_platform::Interface;
 use epochkv_runtime::CORE_TIMEOUT;
 use futures::TryFutureExt;
+use futures::future::join_all;
 use http_body_util::BodyExt;
 use hyper::Request;
 use hyper::body::Incoming;
@@ -46,7 +47,7 @@ use tokio::net::TcpListener;
 use tokio::time::timeout;
 
 use self::access::BearerToken;
-use self::poller::ClusterPoller;
+use self::poller::{ClusterPoller, create_internal_error};
 pub use self::recovery::serve_during_recovery;
 use self::view::{find_range_view, list_key_matches};
 
@@ -198,15 +199,24 @@ async fn get_range_view(
         Some(("key", text)) => {
             let text = percent_encoding::percent_decode_str(text).decode_utf8();
             let text = text.map_err(|_| create_error())?;
-            poller.select_json(|state| list_key_matches(state, &text), token).await?
+            let mut matches =
+                poller.select_from_state(|state| list_key_matches(state, &text), token).await?;
+            join_all(matches.iter_mut().map(|found| poller.add_protocol_switch(&mut found.range)))
+                .await;
+            serde_json::to_vec(&matches)
         }
         Some(("id", digits)) => {
             let id = RangeId(digits.parse().map_err(|_| create_error())?);
-            poller.select_json(|state| find_range_view(state, id), token).await?
+            let mut range =
+                poller.select_from_state(|state| find_range_view(state, id), token).await?;
+            if let Some(range) = &mut range {
+                poller.add_protocol_switch(range).await;
+            }
+            serde_json::to_vec(&range)
         }
         _ => return Err(create_error()),
     };
-    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+    Ok(([(header::CONTENT_TYPE, "application/json")], json.map_err(create_internal_error)?))
 }
 
 /// Runs `read` on the core thread, and fails if that thread or its disk has stalled.

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 use super::access::BearerToken;
 use super::known_ranges::{KnownRange, merge_ranges};
 use super::report::NodeReport;
-use super::view::ClusterView;
+use super::view::{ClusterView, RangeView};
 use super::{HttpError, read_node};
 
 /// The time that a node, or the configuration log, has to answer.
@@ -86,15 +86,28 @@ impl ClusterPoller {
         self.refresh_cache(&mut *self.cache.lock().await, token).await
     }
 
-    /// Returns as JSON what `select` finds in the current state.
-    pub async fn select_json<T: serde::Serialize>(
+    /// Returns what `select` finds in the current state.
+    pub async fn select_from_state<T>(
         &self,
         select: impl FnOnce(&ClusterState) -> T,
         token: BearerToken,
-    ) -> Result<Vec<u8>, HttpError> {
+    ) -> Result<T, HttpError> {
         let cache = &mut *self.cache.lock().await;
         self.refresh_cache(cache, token).await?;
-        serde_json::to_vec(&select(&cache.state)).map_err(create_internal_error)
+        Ok(select(&cache.state))
+    }
+
+    /// Adds to `range` the switch that chose its protocol, if the configuration log answers.
+    pub async fn add_protocol_switch(&self, range: &mut RangeView) {
+        if self.cache.lock().await.state.configuration_error.is_some() {
+            return;
+        }
+        let query = self.context.node.query_configuration(range.create_history_query());
+        if let Ok(Response::Query(answer)) = timeout(POLL_TIMEOUT, query).await
+            && let ConfigAnswer::Epochs(chain) = *answer
+        {
+            range.set_protocol_switch(&chain);
+        }
     }
 
     async fn refresh_cache(
@@ -249,6 +262,6 @@ impl ClusterState {
     }
 }
 
-fn create_internal_error(error: impl ToString) -> HttpError {
+pub fn create_internal_error(error: impl ToString) -> HttpError {
     (StatusCode::INTERNAL_SERVER_ERROR, error.to_string())
 }

@@ -30,6 +30,7 @@ pub struct RangeLoad {
     pub reads_per_s: f64,
     pub writes_per_s: f64,
     pub hot_keys: Vec<(Bytes, f64)>,
+    pub stalled_key_count: u64,
 }
 
 impl NodeReport {
@@ -60,6 +61,7 @@ impl NodeReport {
                 reads_per_s: replica.reads_per_s,
                 writes_per_s: replica.writes_per_s,
                 hot_keys: replica.hot_keys.clone(),
+                stalled_key_count: replica.stalled_key_count,
             })
             .collect();
         let epochs = replicas.into_iter().map(|replica| replica.epoch).collect();

@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use epochkv_api::{Finding, Health, Problem, ProblemKind, Route};
 use epochkv_client::{Diagnosis, RangeHealth, RecentLatency, ReplicaObservation};
-use epochkv_consensus::{Epoch, NodeId, ProtocolKind, RangeId};
-use epochkv_control::NodeState;
+use epochkv_consensus::{Cause, Epoch, NodeId, ProtocolKind, RangeId};
+use epochkv_control::{ConfigQuery, HistoryEntry, NodeState};
 use serde::Serialize;
 
 use super::key_text::{format_key, list_interpretations};
@@ -93,8 +94,35 @@ pub struct RangeView {
     members: Vec<NodeId>,
     reads_per_s: f64,
     writes_per_s: f64,
+    /// The keys that wait for a transaction's part in another range.
+    stalled_key_count: u64,
     /// The timeline has only the latest switches of all ranges.
     last_switch: Option<OpeningView>,
+    /// The earlier switch that chose the protocol, if `last_switch` kept it. Only `/api/range` has it.
+    protocol_switch: Option<OpeningView>,
+    #[serde(skip)]
+    start_key: Bytes,
+}
+
+impl RangeView {
+    /// Returns the query whose answer [`Self::set_protocol_switch`] takes.
+    pub fn create_history_query(&self) -> ConfigQuery {
+        ConfigQuery::History(self.start_key.clone())
+    }
+
+    /// Takes the recorded epochs of the range and its ancestors, oldest first.
+    pub fn set_protocol_switch(&mut self, chain: &[HistoryEntry]) {
+        let shown_number = self.epoch.epoch.unwrap_or(0);
+        let chain = &chain[..chain.partition_point(|entry| entry.epoch.number.0 <= shown_number)];
+        let chooses_protocol = |&(index, entry): &(usize, &HistoryEntry)| {
+            let get_protocol = |entry: &HistoryEntry| entry.epoch.protocol.get_name();
+            matches!(entry.epoch.cause, Cause::Escape | Cause::Improvement | Cause::Pin)
+                || chain[..index].last().is_some_and(|old| get_protocol(old) != get_protocol(entry))
+        };
+        let epoch = chain.iter().enumerate().rfind(chooses_protocol).map(|(_, entry)| &entry.epoch);
+        self.protocol_switch =
+            epoch.filter(|epoch| epoch.number.0 < shown_number).map(OpeningView::new);
+    }
 }
 
 /// A range that the lookup of a key has found.
@@ -102,7 +130,7 @@ pub struct RangeView {
 pub struct KeyMatch {
     /// Which interpretation of the text the range holds.
     description: &'static str,
-    range: RangeView,
+    pub range: RangeView,
 }
 
 #[derive(Debug, Serialize)]
@@ -137,12 +165,13 @@ impl ClusterView {
         for epoch in state.ranges.iter().flat_map(|range| &range.epoch) {
             *protocol_counts.entry(epoch.protocol.get_name()).or_default() += 1;
         }
-        let ranges: Vec<_> = (state.ranges.iter())
+        let mut ranges: Vec<_> = (state.ranges.iter())
             .map(|range| (range, assess_route(state, &diagnosis, &range.route)))
             .collect();
+        let problems = list_problems(state, &diagnosis, &ranges);
+        mark_stalled_keys(&mut ranges, &loads);
         let count_ranges =
             |health| ranges.iter().filter(|(_, range)| range.health == health).count();
-        let problems = list_problems(state, &diagnosis, &ranges);
         let ranges_per_cell = ranges.len().div_ceil(MAX_CELL_COUNT).max(1);
         let cells = ranges.chunks(ranges_per_cell);
         let reports = iter_reports(state.nodes.values());
@@ -198,8 +227,26 @@ pub fn find_range_view(state: &ClusterState, id: RangeId) -> Option<RangeView> {
 }
 
 fn create_range_view(state: &ClusterState, range: &KnownRange) -> Option<RangeView> {
-    let health = assess_route(state, &diagnose_nodes(state), &range.route);
-    select_cell_range(state, &[(range, health)], &collect_loads(state))
+    let mut ranges = [(range, assess_route(state, &diagnose_nodes(state), &range.route))];
+    let loads = collect_loads(state);
+    mark_stalled_keys(&mut ranges, &loads);
+    select_cell_range(state, &ranges, &loads)
+}
+
+/// Shows a range as stalled if some of its keys wait for another range, although it has its majority.
+fn mark_stalled_keys(
+    ranges: &mut [(&KnownRange, RangeHealth)],
+    loads: &HashMap<RangeId, &RangeLoad>,
+) {
+    for (range, health) in ranges {
+        if count_stalled_keys(range, loads) > 0 {
+            health.health = Health::Stalled;
+        }
+    }
+}
+
+fn count_stalled_keys(range: &KnownRange, loads: &HashMap<RangeId, &RangeLoad>) -> u64 {
+    loads.get(&range.route.range).map_or(0, |load| load.stalled_key_count)
 }
 
 fn collect_loads(state: &ClusterState) -> HashMap<RangeId, &RangeLoad> {
@@ -381,7 +428,10 @@ fn select_cell_range(
         members: range.route.nodes.clone(),
         reads_per_s,
         writes_per_s,
+        stalled_key_count: count_stalled_keys(range, loads),
         last_switch: range.epoch.as_ref().map(OpeningView::new),
+        protocol_switch: None,
+        start_key: range.route.interval.start.clone(),
     })
 }
 
@@ -404,6 +454,29 @@ fn find_hot_keys<'a>(loads: impl Iterator<Item = &'a RangeLoad>) -> Vec<HotKeyVi
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn range_with_a_waiting_key_is_shown_as_stalled_although_all_members_vote() {
+        let members = vec![epochkv_consensus::Member { node: NodeId(1), boot: None }];
+        let epoch = Epoch::create_initial(RangeId(1), members, ProtocolKind::Dependency);
+        let range = KnownRange::from_epoch(epoch);
+        for (stalled_key_count, expected) in [(0, Health::Healthy), (2, Health::Stalled)] {
+            let load = RangeLoad {
+                range: RangeId(1),
+                protocol: "leaderless",
+                reads_per_s: 0.0,
+                writes_per_s: 0.0,
+                hot_keys: Vec::new(),
+                stalled_key_count,
+            };
+            let (loads, voter) =
+                ([(load.range, &load)].into(), ReplicaObservation::from_voter(NodeId(1)));
+            let mut ranges = [(&range, Diagnosis::default().assess_range(&[NodeId(1)], &[voter]))];
+            mark_stalled_keys(&mut ranges, &loads);
+            let view = select_cell_range(&ClusterState::default(), &ranges, &loads).unwrap();
+            assert_eq!((view.health.health, view.stalled_key_count), (expected, stalled_key_count));
+        }
+    }
 
     #[test]
     fn merged_percentiles_weigh_nodes_by_rate() {

@@ -9,11 +9,21 @@ import {
   patchChildren,
 } from "./elements.js";
 import { renderHealth } from "./health.js";
-import { refreshChosenRanges, renderHotKeys, renderRanges } from "./ranges.js";
+import {
+  refreshChosenRanges,
+  refreshProtocolSwitch,
+  renderHotKeys,
+  renderRanges,
+} from "./ranges.js";
 import { renderRegions } from "./regions.js";
 import { renderSwitches } from "./switches.js";
 
 const RETRY_INTERVAL_MS = 2_000;
+/** The time for which the node waits for a silent peer before it answers. */
+const PEER_TIMEOUT_MS = 2_000;
+
+/** The node's interval between refreshes. Like its time for an answer, it grows with the range count. */
+let refreshIntervalMs = 1_000;
 
 /**
  * A node of each region, for the case that this one stops answering.
@@ -60,8 +70,20 @@ function renderWarning(content) {
   document.body.classList.toggle("stale", content.length > 0);
 }
 
+/**
+ * @param {string} symptom
+ * @returns {void}
+ */
+function renderSilentNode(symptom) {
+  const links = alternativeNodes.flatMap((node) => [" ", createNodeLink(node, `node ${node.id}`)]);
+  renderWarning([`This node ${symptom}. Every node serves this page.`, ...links]);
+}
+
 /** @returns {Promise<number>} The time until the next refresh, in milliseconds. */
 async function refreshPage() {
+  const lateAnswerTimer = setTimeout(() => {
+    if (getElement("token-form").hidden) renderSilentNode("is late with its answer");
+  }, PEER_TIMEOUT_MS + refreshIntervalMs);
   try {
     /** @type {ClusterView} */
     const cluster = await fetchJson("api/cluster");
@@ -84,14 +106,14 @@ async function refreshPage() {
     renderHotKeys(cluster.hot_keys);
     renderSwitches(cluster);
     renderWarning([]);
-    return cluster.refresh_interval_ms;
+    refreshProtocolSwitch();
+    refreshIntervalMs = cluster.refresh_interval_ms;
+    return refreshIntervalMs;
   } catch (error) {
-    const links = alternativeNodes.flatMap((node) => [
-      " ",
-      createNodeLink(node, `node ${node.id}`),
-    ]);
-    renderWarning([`This node does not answer (${error}). Every node serves this page.`, ...links]);
+    renderSilentNode(`does not answer (${error})`);
     return RETRY_INTERVAL_MS;
+  } finally {
+    clearTimeout(lateAnswerTimer);
   }
 }
 

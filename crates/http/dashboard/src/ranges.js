@@ -39,6 +39,17 @@ const chosenRanges = { hovered: null, selected: null };
  * @type {WeakSet<RangeView>}
  */
 const endedRanges = new WeakSet();
+/**
+ * The range that the details describe.
+ * @type {RangeView | null}
+ */
+let detailedRange = null;
+/**
+ * The latest answer of `api/range` for such a range. Unlike a cell's view, it has `protocol_switch`.
+ * @type {RangeView | null}
+ */
+let fetchedRange = null;
+let isFetchingRange = false;
 
 map.addEventListener("pointerover", ({ target, pointerType }) => {
   if (pointerType === "mouse" && target !== map) setRange("hovered", target);
@@ -85,6 +96,27 @@ export async function refreshChosenRanges({ ranges }) {
     // The viewer may have chosen another range meanwhile.
     else if (chosenRanges[role] === chosen) chosenRanges[role] = current;
   }
+}
+
+/**
+ * @param {RangeView} range
+ * @returns {boolean} Whether `fetchedRange` describes the epoch of `range`.
+ */
+function isFetched({ range_id, epoch }) {
+  return fetchedRange?.range_id === range_id && fetchedRange.epoch === epoch;
+}
+
+/**
+ * Adds the switch that chose the protocol to the details.
+ * @returns {Promise<void>}
+ */
+export async function refreshProtocolSwitch() {
+  if (detailedRange === null || isFetchingRange || isFetched(detailedRange)) return;
+  isFetchingRange = true;
+  // The next refresh of the page reports a node that does not answer.
+  fetchedRange = await fetchJson(`api/range?id=${detailedRange.range_id}`).catch(() => null);
+  isFetchingRange = false;
+  renderSelection();
 }
 
 /**
@@ -194,11 +226,15 @@ function renderSelection() {
   });
   let note = chosen === null && range.health === "healthy" ? " (busiest)" : "";
   if (chosen !== null && shown === undefined) note = " (not on the map)";
+  const protocol_switch = (isFetched(range) ? fetchedRange : range)?.protocol_switch ?? null;
   const details = endedRanges.has(range)
     ? [
         `Range ${range.range_id} (not on the map) no longer exists. Look up a key for its successor.`,
       ]
-    : describeRange(range, note);
+    : describeRange({ ...range, protocol_switch }, note);
+  // Selected text must not keep an earlier health on the page.
+  if (range.health !== detailedRange?.health) deselectDetails();
+  detailedRange = range;
   patchUnselectedChildren(getElement("range-details"), details);
 }
 
@@ -209,7 +245,11 @@ function renderSelection() {
  */
 function describeRange(range, note) {
   const { range_id, epoch, start, end, health, awaited_nodes, writes_per_s, reads_per_s } = range;
-  const cause = awaited_nodes.length > 0 ? `, waiting for node ${awaited_nodes.join(", ")}` : "";
+  let cause = awaited_nodes.length > 0 ? `, waiting for node ${awaited_nodes.join(", ")}` : "";
+  if (range.stalled_key_count > 0) {
+    const keys = range.stalled_key_count === 1 ? "1 key" : `${range.stalled_key_count} keys`;
+    cause = ` on ${keys}, whose transactions wait for another range`;
+  }
   return [
     createElement("b", {}, `Range ${range_id}`),
     `${note} · `,
@@ -228,19 +268,23 @@ function describeRange(range, note) {
       end === null ? "the last key" : createElement("code", {}, end),
       `, on node ${range.members.join(", ")}`,
       createElement("br", {}),
-      describeLastSwitch(range.last_switch),
+      describeSwitch("last switch", range.last_switch),
+      ...(range.protocol_switch === null
+        ? []
+        : [createElement("br", {}), describeSwitch("protocol chosen", range.protocol_switch)]),
     ),
   ];
 }
 
 /**
+ * @param {string} label
  * @param {OpeningView | null} opening
  * @returns {string}
  */
-function describeLastSwitch(opening) {
-  if (opening === null) return "last switch unknown";
+function describeSwitch(label, opening) {
+  if (opening === null) return `${label} unknown`;
   const { opened_at_ms, cause, reason } = opening;
-  return `last switch at ${formatTime(opened_at_ms, Date.now())} (${cause}): ${reason}`;
+  return `${label} at ${formatTime(opened_at_ms, Date.now())} (${cause}): ${reason}`;
 }
 
 /**

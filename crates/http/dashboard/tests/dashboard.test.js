@@ -304,3 +304,35 @@ test("asks for another token after one with prefixes", async (context) => {
   await signIn(page, READ_TOKEN);
   await page.locator("main").waitFor();
 });
+
+test("shows the switch that chose the protocol after a later restart", async (context) => {
+  await runCli("range", "split", "u", "v");
+  await runCli("range", "pin", "--prefix", "u", "--protocol", "multi-paxos", "--leader", "sydney");
+  await runCli("fault", "stop", "4");
+  await runCli("fault", "start", "4");
+  await runCli("cluster", "status", "--wait", "1m");
+  const page = await openPage(context);
+  await waitForRefreshes(page);
+  await lookUpKey(page, "u1");
+  const hasText = /from u to v.*last switch at .*protocol chosen at [\d:]+ \(pin\): \w/;
+  await page.locator("#range-details", { hasText }).waitFor();
+});
+
+test("replaces selected details when the health changes", async (context) => {
+  const page = await openPage(context);
+  /** @type {Health} */
+  let health = "healthy";
+  await modifyAnswers(page, (cluster) => {
+    cluster.ranges = cluster.ranges.map((range) => ({ ...range, health, range_id: 901 }));
+  });
+  const details = page.locator("#range-details");
+  await details.getByText("Range 901").selectText();
+  health = "stalled";
+  await details.getByText("stalled").first().waitFor();
+});
+
+test("marks the page as stale before the request to a paused node times out", async (context) => {
+  const page = await openPage(context);
+  await page.route("**/api/cluster", () => {});
+  await page.locator(".stale #warning", { hasText: "is late with its answer" }).waitFor();
+});
