@@ -92,7 +92,7 @@ define_problem_kinds! {
     SlowNode("slow-node", Degraded,
         "Check the machine's CPU, swap and disk. The node votes again by itself once it keeps up."),
     ReducedRedundancy("reduced-redundancy", Degraded,
-        "Bring these nodes back, or wait until they have caught up. Stop no other node meanwhile."),
+        "Resolve the other problems of these nodes, or wait until they have caught up. Stop no other node meanwhile."),
     ConfigurationUnavailable("configuration-unavailable", Degraded,
         "Resolve the other problems first. Until then, ranges cannot split, move or be pinned."),
     SlowDisk("slow-disk", Healthy,

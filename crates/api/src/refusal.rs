@@ -14,10 +14,12 @@ pub enum Refusal {
     /// A replica is at its memory or disk limit, and the write could grow the data.
     #[error("{0}")]
     Full(String),
-    /// No majority of the range's replicas answered within the request timeout, or the request ID cannot be checked yet:
-    /// the clocks have no agreed time, or the range awaits the trace of a removal. The encoding has no field for the cause.
+    /// No majority of the range's replicas answered within the request timeout, the key waits for a transaction's part in
+    /// another range, or the request ID cannot be checked yet: the clocks have no agreed time, or the range awaits the trace
+    /// of a removal. The encoding has no field for the cause.
     #[error(
-        "no majority of the range's replicas answered in time, or the request ID cannot be checked yet"
+        "no majority of the range's replicas answered in time, the key waits for a transaction in another range, \
+         or the request ID cannot be checked yet"
     )]
     Unavailable,
     /// The node is not part of an initialized cluster.

@@ -83,6 +83,12 @@ pub async fn initialize_cluster_with(
              is mounted. To start a new cluster without that data, use --force"
         )));
     }
+    if let Some(cluster_id) = admin.get_options().cluster_id {
+        return Err(Error::Refused(format!(
+            "the command may use only cluster {cluster_id}, and a new cluster gets a new ID; unset \
+             EPOCHKV_CLUSTER_ID, omit --cluster-id, and name the nodes with --endpoints"
+        )));
+    }
     send_genesis(admin, &genesis).await?;
     Ok(genesis)
 }

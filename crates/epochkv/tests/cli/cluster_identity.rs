@@ -77,6 +77,8 @@ async fn init_of_nodes_that_started_without_their_volumes_needs_force() {
     runner.run_line("fault start 1", 0);
     let init = format!("cluster init --timeout 1m --endpoints {}", list_addresses(&runner)[0]);
     runner.run_line(&init, 3).assert_error_contains("volume is mounted");
+    let output = runner.run_line(format!("{init} --force --cluster-id 7"), 3);
+    output.assert_error_contains("unset EPOCHKV_CLUSTER_ID");
     runner.run_line(format!("{init} --force"), 0);
 }
 

@@ -86,3 +86,19 @@ async fn target_of_a_move_cannot_stop_together_with_a_member() {
         "{answer}"
     );
 }
+
+#[tokio::test]
+async fn status_of_one_node_ignores_the_problems_of_others() {
+    let runner = Runner::start(3).await;
+    runner.run_line("fault kill 3", 0);
+    runner.run_line("cluster status --node 1 --wait 1m", 0);
+    runner.run_line("cluster status --node 3 --wait 0s", 1);
+    runner.run_line("cluster status --node 4 --wait 1h", 2).assert_error_contains("not in the");
+}
+
+#[tokio::test]
+async fn failed_connection_of_a_watch_has_another_status_than_an_expired_cursor() {
+    let runner = Runner::start(1).await;
+    runner.run_line("fault kill 1", 0);
+    runner.run_line("watch key --cursor any --timeout 1s", 1).assert_error_contains("error: ");
+}

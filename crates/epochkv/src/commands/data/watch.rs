@@ -40,7 +40,14 @@ pub(super) async fn run_watch(
         Some(key) => WatchTarget::Key(encoding.decode_key(&key)?),
         None => WatchTarget::Prefix(encoding.decode_argument(&prefix.unwrap_or_default())?),
     };
-    let mut watch = connection.connect_client().await?.watch(target, cursor.clone());
+    // The status of a refusal tells the caller to discard the cursor, which no node has seen yet.
+    let client = connection.connect_client().await.map_err(|error| match error
+        .is::<epochkv_client::Error>()
+    {
+        true => ExitStatus::Failure.into_error(error),
+        false => error,
+    })?;
+    let mut watch = client.watch(target, cursor.clone());
     let mut printer = JsonPrinter { cursor: cursor.unwrap_or_default(), has_caught_up: false };
     let mut output = io::BufWriter::with_capacity(64 << 10, io::stdout());
     loop {
