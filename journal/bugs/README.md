@@ -71,6 +71,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A refusal blamed a missing majority although the range had one](clients/unavailable-message.md) | Fixed |
 | C | [A signal during a write lost its generated request ID](clients/signal-loses-request-id.md) | Fixed |
 | C | [A sold-out result was true in a Python condition](clients/python-failed-result-is-true.md) | Fixed |
+| C | [An endpoint with `http://` was retried as a host name, and `http_proxy` diverted the Python client](clients/endpoint-with-scheme.md) | Fixed |
 | C | [An interrupt after a Python write's response lost its request ID](clients/python-interrupt-after-reply-loses-id.md) | Fixed |
 | C | [Python's `close()` in a signal handler deadlocked during the first call](clients/python-close-in-handler-deadlocks.md) | Fixed |
 | C | [Python's `load_endpoints` omits the file's `cluster_id`](clients/python-stale-cluster-file.md) | Fixed |
@@ -216,15 +217,23 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [The command line and the Python client misreported outcomes](operations/command-line-outcomes.md) | Fixed |
 | A | [The voyage example leaked capacity, and recreated a deleted leg](operations/voyage-recovery.md) | Fixed |
 | A | [`can-stop` approved the only holder of a range](operations/can-stop-approves-only-holder.md) | Fixed |
+| B | [A Kubernetes update stopped a third pod while two were down](operations/kubernetes-update-ignores-failed-pods.md) | Fixed |
 | B | [A blocked standard error stopped the node](operations/blocked-standard-error.md) | Fixed |
 | B | [A short last row of the overlay had a single relay](operations/short-overlay-row.md) | Fixed |
+| B | [The manual's `durable_marker` settings stopped a node under the systemd unit](operations/durable-marker-fails-under-systemd.md) | Fixed |
 | C | [A lost disk, refused connections and a read-only directory were not reported](operations/unreported-disk-and-connections.md) | Fixed |
+| C | [A scraper of Prometheus's classic format rejected the metrics](operations/metric-type-info.md) | Fixed |
 | C | [A table's output error was ignored](operations/table-output-error.md) | Fixed |
 | C | [An isolated empty node stayed ready, and a changed region was silent](operations/unreported-node-problems.md) | Fixed |
+| C | [An isolated node made the status `stalled`, although every key served](operations/isolated-node-reports-stalled-key.md) | Fixed |
+| C | [Critical alerts fired while every key served](operations/left-out-replica-reports-lost-majority.md) | Fixed |
 | C | [Five faults of the dashboard's page](operations/dashboard-page.md) | Fixed |
+| C | [Four messages named the wrong cause](operations/messages-name-the-wrong-cause.md) | Fixed |
 | C | [Invalid arguments gave a success or a misleading error](operations/arguments-without-effect.md) | Fixed |
 | C | [Pages of the manual contradicted each other](operations/contradictory-pages.md) | Fixed |
 | C | [The dashboard kept old credentials](operations/dashboard-stale-credentials.md) | Fixed |
+| C | [The dashboard showed an earlier or a partial state in four cases](operations/dashboard-shows-earlier-state.md) | Fixed |
+| C | [The rolling restart stopped after one node on a degraded cluster](operations/rolling-restart-stops-on-full-cluster.md) | Fixed |
 | C | [The status said "refuses writes" for a full node that had no key range](operations/status-of-full-node-without-ranges.md) | Fixed |
 | C | [`dev` was silent for 60 s while a range waited for the operator](operations/dev-waits-silently.md) | Fixed |
 | C | [`node --check` as root passed a key that the node could not read](operations/check-as-root-misses-unreadable-key.md) | Fixed |
