@@ -47,6 +47,17 @@ const FIRST_CHUNK_OFFSET: usize = 64 + 12;
 /// An offset in a snapshot's header, without which no chunk is used.
 const FILE_HEADER_OFFSET: usize = 20;
 
+/// Returns an offset in the request record of the key `counter` that precedes that of `permanent-booking`. Records are
+/// sorted by their expiry, and a chunk can end between the two.
+fn find_record_before_booking(content: &[u8]) -> usize {
+    let (earlier, key) = (&content[..find_booking_record(content)], b"counter");
+    let offsets = (0..earlier.len()).filter(|&offset| earlier[offset..].starts_with(key));
+    match Vec::from_iter(offsets)[..] {
+        [_key_record_offset, request_record_offset] => request_record_offset,
+        ref offsets => panic!("expected the key in two records, but its offsets are {offsets:?}"),
+    }
+}
+
 /// Damages the snapshot of `source` as [`TestCluster::damage_snapshot`] does, and restores a salvage of the directory.
 async fn restore_damaged_snapshot(
     source: &TestCluster,
@@ -81,6 +92,7 @@ async fn id_whose_record_was_in_a_damaged_chunk_is_expired_after_a_salvage() {
     source.run_successfully("add counter 1 --request-id permanent-booking");
 
     source.truncate_log().await;
+    source.damage_snapshot(find_record_before_booking).await;
     let target = restore_damaged_snapshot(&source, find_booking_record).await;
     assert_eq!(target.run_line(&booking).1["status"], "id_expired");
     let resolution = target.run_line("resolve counter permanent-booking").1;
@@ -98,6 +110,7 @@ async fn logged_retry_is_not_applied_to_a_snapshot_that_has_lost_its_record() {
     source.run_successfully(&booking);
     source.run_successfully("resolve counter permanent-booking");
 
+    source.damage_snapshot(find_record_before_booking).await;
     let target = restore_damaged_snapshot(&source, find_booking_record).await;
     assert_eq!(target.run_successfully("get counter")["value"], "2");
     let resolution = target.run_line("resolve counter permanent-booking").1;
