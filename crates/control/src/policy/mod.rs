@@ -14,7 +14,9 @@ mod network;
 mod reason;
 mod settings;
 
-use epochkv_consensus::{Cause, Epoch, MemberIndex, Pin, PinnedProtocol, ProtocolKind};
+use epochkv_consensus::{
+    Cause, Epoch, MemberIndex, MemberSet, Pin, PinnedProtocol, ProtocolKind, RangeId,
+};
 
 use self::candidates::{get_active_pin, list_candidates};
 use self::conflicts::ConflictDetector;
@@ -182,10 +184,15 @@ impl RangePolicy {
 
     /// Returns the protocol for a recovery, a pin, a split or a move. `successor` has its final members, pin, cause
     /// and opening time, and the old protocol. That protocol stays if the members and the pin still permit it.
+    ///
+    /// `continuing` are the members that both epochs name with the same boot. Any other has to obtain the closed epoch's
+    /// state before it opens the successor, so a recovery makes it the leader only if a pin or the majority needs it.
+    /// The configuration log keeps its leader, because a node obtains that log before its key ranges.
     pub fn choose_protocol(
         &self,
         settings: &PolicySettings,
         successor: &Epoch,
+        continuing: MemberSet,
         regions: &[&str],
         round_trips: &RoundTrips,
         now_us: u64,
@@ -207,6 +214,16 @@ impl RangePolicy {
             if successor.cause == Cause::Recovery {
                 return ProtocolKind::Timestamp { proposers };
             }
+        }
+        let has_continuing_leader = |protocol: &ProtocolKind| matches!(protocol, ProtocolKind::MultiPaxos { leader } if continuing.contains(*leader));
+        if successor.cause == Cause::Recovery
+            && successor.range != RangeId::CONFIGURATION
+            && matches!(successor.protocol, ProtocolKind::MultiPaxos { .. })
+            && (successor.get_quorum_size()..successor.get_named_members().len())
+                .contains(&continuing.len())
+            && candidates.iter().any(has_continuing_leader)
+        {
+            candidates.retain(has_continuing_leader);
         }
         if candidates.contains(&successor.protocol) {
             return successor.protocol;

@@ -46,6 +46,7 @@ fn choose_successor(range: &Range, cause: Cause, edit: impl Fn(&mut Epoch)) -> P
     range.policy.choose_protocol(
         &range.settings,
         &successor,
+        successor.get_named_members(),
         &DELMORA_REGIONS,
         &range.round_trips,
         range.get_now_us(),

@@ -1,7 +1,7 @@
 //! The epochs that a sealer proposes with a new closing.
 
 use epochkv_consensus::{
-    Cause, Epoch, KeyInterval, Member, MemberSet, NodeId, ProtocolKind, RangeId,
+    Cause, Epoch, KeyInterval, Member, MemberIndex, MemberSet, NodeId, ProtocolKind, RangeId,
 };
 use epochkv_control::{Change, PlannedChange, choose_coordinator};
 
@@ -101,10 +101,14 @@ impl RangeData {
             successor.members.iter().map(|member| context.get_region(member.node)).collect();
         let (policy, settings) = (&self.volatile.policy, &context.get_settings().policy);
         let has_same_members = successor.get_named_members() == epoch.get_named_members();
+        let is_continuing =
+            |&index: &MemberIndex| epoch.members.contains(&successor.get_member(index));
+        let continuing = successor.get_named_members().iter().filter(is_continuing).collect();
         successor.protocol = requested.filter(|_| has_same_members).unwrap_or_else(|| {
             policy.choose_protocol(
                 settings,
                 successor,
+                continuing,
                 &regions,
                 &round_trips,
                 context.get_time_us(),

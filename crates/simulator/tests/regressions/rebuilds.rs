@@ -1,6 +1,6 @@
 //! Requests while a node with an empty disk is rebuilt. See `journal/requests-during-a-rebuild.md`.
 
-use epochkv_consensus::NodeId;
+use epochkv_consensus::{NodeId, ProtocolKind};
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
 use super::scripts::*;
@@ -43,4 +43,28 @@ fn write_does_not_wait_for_a_sealer_that_has_not_visited_the_range() {
     let latencies_ms = [8, 9, 10].map(measure_write_latency_ms);
     let is_prompt = |latency_ms: &Option<u64>| latency_ms.is_some_and(|ms| ms < SWITCH_TIMEOUT_MS);
     assert!(latencies_ms.iter().all(is_prompt), "Liveness at latencies_ms {latencies_ms:?}");
+}
+
+/// Node 1 leads, and is back before its peers have replaced it. As their leader, it would make each request wait for its
+/// recovery, which takes seconds on a node with many ranges.
+#[test]
+fn recovery_names_a_restarted_leader_but_takes_another_leader() {
+    let script = [
+        create_script(WIPE_MS - 100, Action::RecordEpoch),
+        inject_fault(WIPE_MS, &[1], NodeFault::Kill, 10),
+        create_script(WIPE_MS + 4_000, Action::RecordEpoch),
+    ];
+    let scenario = Scenario {
+        initial_protocol: None,
+        duration_us: (WIPE_MS + 5_000) * 1000,
+        ..create_idle_scenario(pin_leader_to_node_1(), &script)
+    };
+    let epochs = run_passing_scenario(scenario).recorded_epochs;
+    let leaders = Vec::from_iter(epochs.iter().map(|epoch| match epoch.protocol {
+        ProtocolKind::MultiPaxos { leader } => epoch.get_member(leader).node,
+        protocol => panic!("the protocol is {protocol:?}"),
+    }));
+    assert_eq!(epochs[1].number, epochs[0].number + 1);
+    assert_eq!(epochs[1].get_named_members().len(), 5);
+    assert!(leaders[0] == NodeId(1) && leaders[1] != NodeId(1), "Liveness at {epochs:#?}");
 }
