@@ -103,6 +103,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A member that returned late needed a copy instead of a closing](consensus/late-member-needs-copy.md) | Partly fixed at 0.3.0 |
 | B | [A named member never got its range while the epochs were short](consensus/named-member-between-short-epochs.md) | Fixed |
 | B | [A node that missed a split stored its keys twice](consensus/parent-beside-its-parts.md) | Partly fixed at 0.3.0 |
+| B | [A rebuilding node led its ranges again, and requests timed out](consensus/restarted-leader-leads-again.md) | Fixed after 0.4.0 |
 | B | [A recovery named a member that had failed during it](consensus/recovery-names-silent-member.md) | Partly fixed |
 | B | [A split could not be chosen again after one part had a later route](consensus/split-closing-refused.md) | Fixed |
 | B | [A switch was taken over while it waited for a slow member of a bare majority](consensus/takeover-with-dead-minority.md) | Fixed |
@@ -268,6 +269,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Added nodes took no replica from a full node](placement/added-nodes-skip-a-node.md) | Partly fixed at 0.3.0 |
 | B | [Below cluster version 4, the margin for balancing blocked a drain](placement/drain-blocked-in-mixed-cluster.md) | Fixed |
 | B | [Healthy ranges were unreachable without the configuration log](placement/routes-need-configuration-log.md) | Fixed |
+| B | [Moves overfilled a node that was catching up](placement/moves-fill-node-that-catches-up.md) | Fixed after 0.4.0 |
 | B | [The guards of `remove`, `declare-lost` and `can-stop` took doubt for safety](placement/membership-guards.md) | Fixed |
 | B | [The move timeout discarded a nearly complete repair](placement/move-timeout-discards-repair.md) | Partly fixed at 0.3.0 |
 | B | [The repair of a version 1 horizon came too late](placement/version-1-repair-delayed.md) | Fixed |

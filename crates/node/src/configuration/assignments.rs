@@ -79,6 +79,11 @@ impl Assignments {
         self.unsettled.drain(..count);
     }
 
+    /// Returns the count of key ranges that the directory assigns to this node, and of which it lacks a replica.
+    pub fn count_missing(&self, ranges: &RangeTable, context: &NodeContext) -> usize {
+        self.unsettled.iter().filter(|entry| !is_settled(entry, ranges, context)).count()
+    }
+
     /// Returns whether the directory is complete, and the node has or has deleted every replica that it assigns to it.
     pub fn are_held(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
         let configuration_route = context.get_directory().get_configuration_route();

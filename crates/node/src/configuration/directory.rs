@@ -65,6 +65,11 @@ impl DirectorySync {
         self.assignments.are_held(ranges, context)
     }
 
+    /// See [`Assignments::count_missing`].
+    pub fn count_missing_ranges(&self, ranges: &RangeTable, context: &NodeContext) -> usize {
+        self.assignments.count_missing(ranges, context)
+    }
+
     fn select_source(
         &mut self,
         known_leader: Option<NodeId>,

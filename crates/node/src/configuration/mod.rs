@@ -135,6 +135,11 @@ impl ConfigurationClient {
         self.directory_sync.holds_assigned_ranges(ranges, context)
     }
 
+    /// Returns the count of key ranges that the directory assigns to this node, and of which it lacks a replica.
+    pub fn count_missing_ranges(&self, ranges: &RangeTable, context: &NodeContext) -> usize {
+        self.directory_sync.count_missing_ranges(ranges, context)
+    }
+
     /// Considers the unrecorded epochs of `range` for the next command.
     pub fn offer_range(&mut self, range: &Range) {
         self.recorder.offer_range(range);

@@ -347,10 +347,13 @@ impl Node {
                 catch_ups.record_range_size(&epoch, sender, range_bytes, ranges, context)
             }
             PeerMessage::OfferReplica { epoch, range_bytes } => {
+                let missing_count =
+                    self.configuration.count_missing_ranges(&self.ranges, &self.context);
                 match self.catch_ups.admit_replica(
                     sender,
                     &epoch,
                     range_bytes,
+                    missing_count,
                     &self.ranges,
                     &mut self.context,
                 ) {

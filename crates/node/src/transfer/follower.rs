@@ -98,12 +98,14 @@ impl CatchUps {
 
     /// Returns whether the node accepts the range of `epoch`. The caller must then start it as a learner.
     ///
+    /// `missing_count` is the count of assigned ranges without a replica here.
     /// A slow node would not vote in the successor, so it refuses balancing, which would cost the range a voter.
     pub fn admit_replica(
         &mut self,
         coordinator: NodeId,
         epoch: &Epoch,
         range_bytes: u64,
+        missing_count: usize,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> bool {
@@ -117,7 +119,7 @@ impl CatchUps {
         }
         let is_catching_up = |id| self.by_range.contains_key(&id);
         let offer = Offer { coordinator, epoch, range_bytes };
-        self.move_budget.admit_replica(offer, is_catching_up, ranges, context)
+        self.move_budget.admit_replica(offer, missing_count, is_catching_up, ranges, context)
     }
 
     /// Returns whether the copy of range `id` has progressed too slowly for the timeout of a move, and then restarts that timeout.

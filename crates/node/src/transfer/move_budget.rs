@@ -59,9 +59,13 @@ fn is_within_data_limit(
 impl MoveBudget {
     /// Returns whether the range of `offer` may move here, and then reserves its size.
     /// `is_catching_up` tells which ranges the node still fetches.
+    ///
+    /// The node will also fetch `missing_count` assigned ranges, and those in which it is behind. It does not know their
+    /// sizes, so they count with that of the offered range.
     pub(super) fn admit_replica(
         &mut self,
         offer @ Offer { epoch, range_bytes, .. }: Offer,
+        missing_count: usize,
         is_catching_up: impl Fn(RangeId) -> bool,
         ranges: &RangeTable,
         context: &mut NodeContext,
@@ -73,8 +77,11 @@ impl MoveBudget {
         {
             return true;
         }
-        let stored_bytes = ranges.get_totals().get_memory_use().stored_bytes
-            + self.reserved_bytes.values().sum::<u64>();
+        let totals = ranges.get_totals();
+        let expected_bytes =
+            (totals.unready_count + missing_count as u64).saturating_mul(range_bytes);
+        let stored_bytes = (totals.data_bytes + self.reserved_bytes.values().sum::<u64>())
+            .saturating_add(expected_bytes.saturating_sub(totals.unready_bytes));
         let machine_limit_bytes = match epoch.range {
             RangeId::CONFIGURATION => u64::MAX,
             _ => context.get_capacity().get_machine_limit_bytes(),

@@ -246,6 +246,26 @@ fn repair_does_not_fill_its_target() {
     assert_passes(create_scenario(10, 30_000, &script));
 }
 
+/// As above, but node 6 has lost its data, and the moves arrive before the copies of its own replicas.
+#[test]
+fn repair_does_not_fill_a_target_that_is_being_rebuilt() {
+    let script = [
+        check_puts(6_000, 100_000),
+        create_script(8_000, Action::SetDataLimit(NodeId(6), 1_550_000)),
+        create_script(8_000, Action::StallBulkChannel(NodeId(6), 6_000_000)),
+        inject_fault(8_000, &[6], NodeFault::Wipe, 100),
+        create_script(11_000, Action::DeclareLost(NodeId(1))),
+        create_script(
+            30_000,
+            Action::CheckStatus(NodeId(6), |status| {
+                (1_000_000..1_550_000).contains(&status.data_bytes)
+            }),
+        ),
+        set_data_limit(30_001, 6, epochkv_node::Settings::default().max_data_bytes, 10),
+    ];
+    assert_passes(create_scenario(10, 30_000, &script));
+}
+
 #[test]
 fn node_that_stays_slow_is_replaced() {
     let stall_node = |time_ms| {

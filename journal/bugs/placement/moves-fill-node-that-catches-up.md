@@ -1,0 +1,20 @@
+# Moves overfilled a node that was catching up
+
+Found by an intermittent failure of `replicas_of_a_failed_node_fill_its_neighbor_only_up_to_the_limit`: the node held 30 MiB, where automatic moves stop at 28.8.
+
+**Reproduction.** That test passed 48 times on shared CPUs. With all syncs stalled for 0.7 to 3.2 s at a time, two of 19 runs failed in this way, at 30 and 32 MiB.
+
+**Cause.** The node had been slow, and lacked the data of its own 20 ranges. It compared the offered replicas with what it stored at that moment, accepted all of them, and then also
+fetched its own. A rebuild beside a repair does the same. The first guess, a dropped reservation, was wrong.
+
+**Fix.** Each assigned range that the node lacks or is behind in counts with the size of the offered range, less what the node already stores of them.
+
+**Cost.** The node does not know the real sizes. It may refuse a large replica until it has caught up, and accept small ones that its own larger ranges leave no room for. It then becomes full, and gives up its excess.
+
+**Lead.** An outdated replica of the offered range, which the node has not yet deleted, admits the move without a check.
+
+## Record
+
+- Class: B
+- State: Fixed after 0.4.0
+- Test: `repair_does_not_fill_a_target_that_is_being_rebuilt` in `crates/simulator/tests/regressions/capacity.rs`
