@@ -455,6 +455,7 @@ A state "at 0.3.0" has not been updated since that release;
 
 | Class | Bug | State |
 |---|---|---|
+| B | [A follower waited for ever for a donor whose bulk channel was stuck](slow-members/stuck-bulk-channel.md) | Fixed after 0.4.0 |
 | B | [A node with a stalled disk answered no request](slow-members/stalled-disk-no-answer.md) | Fixed |
 | B | [A node with too little CPU time failed its region's bookings](slow-members/slow-node-fails-bookings.md) | Partly fixed after 0.4.0 |
 | B | [A raised failure timeout and a slow disk caused endless switches](slow-members/raised-timeout-switch-loop.md) | Fixed |
@@ -462,6 +463,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A slow member postponed its copy because it counted a lost voter](slow-members/slow-member-counts-lost-voter.md) | Fixed |
 | B | [Members disagree about who is distant, and switch without end](slow-members/distant-member-flaps.md) | Fixed |
 | B | [Slow disks on a majority caused endless switches](slow-members/slow-majority-switch-loop.md) | Partly fixed at 0.3.0 |
+| B | [The return of a member stalled its ranges for seconds](slow-members/return-stalls-ranges.md) | Fixed after 0.4.0 |
 | C | [A request's timeout started again when a stalled sync ended](slow-members/timeout-restarts-after-stall.md) | Fixed |
 | C | [A very slow disk was not reported as one](slow-members/slow-disk-misreported.md) | Fixed |
 | C | [The second sync halved the limits for a slow disk](slow-members/second-sync-halved-slow-disk-limits.md) | Fixed |

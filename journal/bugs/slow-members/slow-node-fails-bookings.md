@@ -11,7 +11,7 @@ grown to seconds. It then got three copies of their votes, and returned after 10
 stalls last. A proposer reads its input before its promise advances. [Bookings beside a slow node](../../slow-nodes-and-bookings.md) has the measurements, and the designs that lost.
 
 **Undone: leaving after two growing stalls.** On 45 machines that rule fired for a node whose host withheld over half of its CPU time. The node left three times in 90 s, and its ranges stalled for seconds around
-the returns, so the bookings' p99 was 3.7 s in every region. [The measurements](../../where-the-time-goes.md#a-rule-that-was-undone) compare both builds. Why a return stalls the ranges was not traced; the rule can come back once that is fixed.
+the returns, so the bookings' p99 was 3.7 s in every region. [The measurements](../../where-the-time-goes.md#a-rule-that-was-undone) compare both builds. [The stall at a return](return-stalls-ranges.md) is fixed since. [Measured again](../../return-of-a-member.md#leaving-after-two-growing-stalls), the rule had no consistent gain.
 Without it, `node_with_half_of_the_cpu_time_that_it_needs_leaves_its_range_and_still_serves_as_an_origin` is expected to fail, and no passing test shows that a node which has left gets no votes.
 
 **What remains.** At 70% of the capacity, bookings can fail for about ten seconds after a node has suddenly lost half of the CPU time that it needs.

@@ -478,6 +478,14 @@ pub(crate) enum PeerMessage<M = Message> {
     },
     /// `Holds` with `is_ready`, from an unnamed member whose replica stays unusable until an epoch names it.
     HoldsUnusable(Box<Epoch>),
+    /// Asks a donor for a `BulkProbeAnswer`.
+    BulkProbe {
+        sent_at_us: u64,
+    },
+    /// Repeats the time of a `BulkProbe` on the bulk channel, behind the items that the donor has queued.
+    BulkProbeAnswer {
+        sent_at_us: u64,
+    },
 }
 
 /// Since cluster version 5. Lets a member find when the durations of keys end for the other members. `boot` is the asker's.

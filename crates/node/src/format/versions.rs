@@ -75,6 +75,7 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             Self::OfferReplica { epoch, .. } => epoch.get_min_version().max(V2),
             Self::Holds { epoch, .. } | Self::Learn(epoch) => epoch.get_min_version(),
             Self::HoldsUnusable(epoch) => epoch.get_min_version().max(ClusterVersion::V6),
+            Self::BulkProbe { .. } | Self::BulkProbeAnswer { .. } => ClusterVersion::V6,
             Self::QueryHolding(_)
             | Self::Recorded { .. }
             | Self::Digest { .. }

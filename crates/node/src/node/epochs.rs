@@ -257,8 +257,20 @@ impl Node {
         }
     }
 
+    /// Runs after the input of a cycle, so that snapshots which arrive together do not postpone each other's reports.
+    fn report_new_catch_ups(&mut self) {
+        for id in self.catch_ups.take_caught_up_ranges() {
+            // Whether a range needs this replica depends on its members, which may be new peers.
+            self.update_range_peers();
+            if let Some(range) = self.ranges.find_mut(id) {
+                self.catch_ups.report_catch_up_if_due(range, &mut self.context);
+            }
+        }
+    }
+
     /// Polls the replicas that do not vote, opens their successors, and restarts the requests that waited for that.
     pub(super) fn advance_switches(&mut self) {
+        self.report_new_catch_ups();
         self.advance_epoch_checks();
         loop {
             let mut has_closed = false;
@@ -305,7 +317,10 @@ impl Node {
         let (context, was_following) = (&mut self.context, self.catch_ups.contains(id));
         let range = self.ranges.find_mut(id).expect("the range to close exists");
         let (epoch_number, boot) = (range.data.epoch_number, context.get_boot());
-        let was_caught_up = was_following && range.data.supervision.is_caught_up;
+        // The parts of a split do not inherit a postponed report.
+        let was_caught_up = was_following
+            && range.data.supervision.is_caught_up
+            && (closing.successors[0].range == id || !range.can_postpone_report(context));
         // Until this record is synced, the successor's voter holds its messages: after a crash the node would still be in
         // the closed epoch, while its peers had counted its votes in the next one.
         range.data.log_record(

@@ -4,7 +4,7 @@ use epochkv_consensus::{BootId, Epoch, Message, NodeId, Order, RangeId, Release,
 
 use super::streams::ReceivedProposal;
 use crate::durability::TrustAssessor;
-use crate::encoding::decode_next;
+use crate::encoding::{decode_next, encode_into};
 use crate::expiry::{ClientRequest, assign_deadlines, register_durations};
 use crate::format::{
     CompactDecoder, FrameHeader, FrameKind, HEAD_SIZE, LinkHeader, PeerMessage, PromiseDate,
@@ -420,6 +420,13 @@ impl Node {
             }
             PeerMessage::Stream { range, stream, item } => {
                 self.handle_stream_item(sender, range, stream, *item)
+            }
+            PeerMessage::BulkProbe { sent_at_us } => {
+                let body = self.context.links.get_body(sender, Channel::Bulk, None);
+                encode_into(&PeerMessage::<()>::BulkProbeAnswer { sent_at_us }, body)
+            }
+            PeerMessage::BulkProbeAnswer { sent_at_us } => {
+                self.catch_ups.record_probe_answer(sender, sent_at_us, self.context.get_time_us())
             }
             PeerMessage::ExpiredTimes(times) => self.context.record_expired_times(times),
             PeerMessage::Gossip(gossip) => {

@@ -191,6 +191,7 @@ impl Node {
         for &node in &returned_nodes {
             context.links.send_message(node, &range.describe_holding(context));
         }
+        self.catch_ups.report_catch_up_if_due(range, context);
         range.remove_expired_requests();
         range.report_expired_times(context);
         let previous_count = range.replica.get_log().get_unexecuted_count();

@@ -2,12 +2,14 @@
 
 use std::cmp::Reverse;
 
-use epochkv_consensus::{BootId, Epoch, MAX_MEMBERS, Member, MemberIndex, MemberSet, NodeId};
+use epochkv_consensus::{
+    BootId, DiskTrust, Epoch, MAX_MEMBERS, Member, MemberIndex, MemberSet, NodeId,
+};
 use epochkv_control::{NodeState, RoundTrips};
 use smallvec::SmallVec;
 
-use super::RangeData;
 use super::full_members::find_full_members;
+use super::{Range, RangeData};
 use crate::context::NodeContext;
 
 /// How long after opening an epoch a named member may take to say that it has opened it too.
@@ -131,6 +133,16 @@ pub(crate) fn has_majority_of_peers(epoch: &Epoch, context: &NodeContext) -> boo
 
 /// Like [`has_majority_of_peers`], for a subset `named` of the named members.
 pub(super) fn has_majority_among(named: MemberSet, epoch: &Epoch, context: &NodeContext) -> bool {
+    has_connected_peers(named, epoch.get_quorum_size(), epoch, context)
+}
+
+/// Returns whether `min_count` of the `named` members other than this node run their named boots, and reach each other.
+fn has_connected_peers(
+    named: MemberSet,
+    min_count: usize,
+    epoch: &Epoch,
+    context: &NodeContext,
+) -> bool {
     let is_running_peer = |&index: &MemberIndex| {
         let member = epoch.get_member(index);
         context.links.shares_range(member.node)
@@ -138,7 +150,29 @@ pub(super) fn has_majority_among(named: MemberSet, epoch: &Epoch, context: &Node
     };
     let voters = named.iter().filter(is_running_peer).collect();
     let suspicions = Suspicions::new(epoch, context);
-    suspicions.iter_cliques(voters).any(|clique| clique.len() >= epoch.get_quorum_size())
+    suspicions.iter_cliques(voters).any(|clique| clique.len() >= min_count)
+}
+
+impl Range {
+    /// Returns whether this replica has caught up without telling the members, and they can do without it and without
+    /// their slow or full voters.
+    ///
+    /// A trusted member helps to close the epoch after a further failure. Any other replica does so only once it is named, so
+    /// it waits only while the range has a spare voter, or all its voters.
+    pub fn can_postpone_report(&self, context: &NodeContext) -> bool {
+        let epoch = self.get_epoch();
+        let is_trusted_member =
+            self.get_role().is_member() && self.replica.get_trust() == DiskTrust::Trusted;
+        let min_count =
+            (epoch.get_quorum_size() + usize::from(!is_trusted_member)).min(epoch.members.len());
+        if self.data.volatile.unreported_since_us.is_none() || !self.needs_donor() {
+            return false;
+        }
+        let named = self.data.named_members;
+        let voters = (named.subtract(self.data.find_slow_members(named, context)))
+            .subtract(find_full_members(epoch, context));
+        has_connected_peers(voters, min_count, epoch, context)
+    }
 }
 
 impl RangeData {
@@ -351,6 +385,7 @@ impl RangeData {
 
     /// Returns the members that a successor names. While the others are a majority, it omits the named members that are
     /// silent and no `reporters`: one that has failed during the switch would stall the successor until a second recovery.
+    /// So would an unnamed reporter that has not caught up.
     pub(super) fn select_successor_members(
         &self,
         epoch: &Epoch,
@@ -361,7 +396,16 @@ impl RangeData {
         // Overload silences members too, and the catch-up of an omitted one would add to it.
         let is_overloaded = context.backoff.is_any_node_overloaded();
         let answering = members.subtract(silent.intersect(self.named_members).subtract(reporters));
-        if is_overloaded || answering.len() < epoch.get_quorum_size() { members } else { answering }
+        let prefer = |subset: MemberSet, set| {
+            if subset.len() < epoch.get_quorum_size() { set } else { subset }
+        };
+        let members = if is_overloaded { members } else { prefer(answering, members) };
+        let is_ready = |&index: &MemberIndex| {
+            self.named_members.contains(index)
+                || self.supervision.holders.contains(index)
+                || self.nodes[usize::from(index)] == context.get_own_id()
+        };
+        prefer(members.iter().filter(is_ready).collect(), members)
     }
 
     /// Returns the round trips between the members, and whether all those between `members` were measured.

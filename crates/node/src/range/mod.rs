@@ -97,6 +97,8 @@ pub(crate) struct VolatileState {
     pub write_latency_us: u64,
     /// Watches get the replica's changes. Whatever changes the state without reporting that must clear it.
     pub is_watched: bool,
+    /// Since when this replica has caught up with its donor, if it has not told the members yet.
+    pub unreported_since_us: Option<u64>,
 }
 
 /// Everything in a [`Range`] but the consensus replica, which borrows it as its host.
@@ -160,6 +162,7 @@ impl VolatileState {
             last_request_us: 0,
             write_latency_us: 0,
             is_watched: false,
+            unreported_since_us: None,
         }
     }
 }
@@ -315,7 +318,7 @@ impl Range {
     pub fn describe_holding(&self, context: &NodeContext) -> PeerMessage {
         // A replica that has accepted a closing holds all of it.
         let is_ready = self.data.role.may_hold_votes()
-            || self.data.supervision.is_caught_up
+            || (self.data.supervision.is_caught_up && !self.can_postpone_report(context))
             || self.replica.get_log().get_header().accepted.is_some();
         let is_ready = is_ready && !self.data.is_quarantined;
         let epoch = Box::new(self.get_epoch().clone());
@@ -327,6 +330,12 @@ impl Range {
             return PeerMessage::HoldsUnusable(epoch);
         }
         PeerMessage::Holds { epoch, is_ready }
+    }
+
+    /// Tells the members that this replica has caught up.
+    pub fn report_catch_up(&mut self, context: &mut NodeContext) {
+        self.data.volatile.unreported_since_us = None;
+        self.broadcast_message(&self.describe_holding(context), context);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
 
+use super::donor_channels::DonorChannels;
 use super::donor_queues::DonorQueues;
 use super::incoming_stream::{IncomingStream, has_image_space};
 use crate::context::NodeContext;
@@ -169,11 +170,16 @@ impl CatchUp {
     }
 
     /// Returns whether the stream's donor has failed, or has left the replica `range` behind.
-    pub fn detect_stall(&mut self, range: Option<&Range>, context: &mut NodeContext) -> bool {
+    pub fn detect_stall(
+        &mut self,
+        range: Option<&Range>,
+        channels: &mut DonorChannels,
+        context: &mut NodeContext,
+    ) -> bool {
         let is_behind = range.is_none_or(|range| {
             range.data.epoch_number < self.epoch.number || range.replica.lacks_base()
         });
-        self.stream.as_mut().is_some_and(|stream| stream.detect_stall(is_behind, context))
+        self.stream.as_mut().is_some_and(|stream| stream.detect_stall(is_behind, channels, context))
     }
 
     pub fn get_min_image_bytes(&self) -> u64 {

@@ -35,7 +35,13 @@ impl DonorQueues {
     }
 
     pub fn record_installation(&mut self, donor: NodeId) {
-        self.0.entry(donor).or_default().recent_installation_count += 1.0;
+        let queue = self.0.entry(donor).or_default();
+        queue.length = queue.length.saturating_sub(1);
+        queue.recent_installation_count += 1.0;
+    }
+
+    pub fn has_pending_snapshot(&self, donor: NodeId) -> bool {
+        self.0.get(&donor).is_some_and(|queue| queue.length > 0)
     }
 
     pub fn has_capacity(&self, donor: NodeId) -> bool {

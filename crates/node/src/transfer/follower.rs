@@ -8,13 +8,14 @@ use rustc_hash::FxHashMap;
 use super::catch_up::{CatchUp, lacks_state};
 use super::copy_progress::CopyProgress;
 use super::donor::MIN_PART_COST_BYTES;
+use super::donor_channels::DonorChannels;
 use super::donor_queues::DonorQueues;
 use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent, compute_part_bytes};
 use super::move_budget::{MoveBudget, Offer};
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::StreamItem;
-use crate::range::{RangeTable, may_need_replacement};
+use crate::range::{Range, RangeTable, may_need_replacement};
 
 /// The most snapshots that are requested and not installed, besides those of urgent ranges.
 const MAX_SNAPSHOT_COUNT: usize = 1_024;
@@ -47,6 +48,9 @@ pub(crate) struct CatchUps {
     /// The range of the last part from each donor, which sends one snapshot at a time.
     arriving_ranges: BTreeMap<NodeId, RangeId>,
     donor_queues: DonorQueues,
+    donor_channels: DonorChannels,
+    /// The ranges that have caught up since the last flush, and have not reported that.
+    caught_up_ranges: Vec<RangeId>,
     /// When a snapshot last replaced a missing or quarantined replica.
     last_rebuild_us: Option<u64>,
 }
@@ -236,6 +240,40 @@ impl CatchUps {
                 self.queue.push_back(id);
             }
         }
+        self.donor_channels.send_probes(context);
+    }
+
+    pub fn take_caught_up_ranges(&mut self) -> Vec<RangeId> {
+        std::mem::take(&mut self.caught_up_ranges)
+    }
+
+    pub fn record_probe_answer(&mut self, donor: NodeId, sent_at_us: u64, now_us: u64) {
+        self.donor_channels.record_arrival(donor, Some(sent_at_us), now_us);
+    }
+
+    /// Tells the members that `range` has caught up, once its donor's records arrive promptly or the range needs it.
+    ///
+    /// The members then name this node, and wait until it has opened the successor. That needs every record up to the
+    /// closing, so the range would stall for as long as those are queued.
+    pub fn report_catch_up_if_due(&mut self, range: &mut Range, context: &mut NodeContext) {
+        if range.data.volatile.unreported_since_us.is_some()
+            && (self.is_stream_prompt(range, context) || !range.can_postpone_report(context))
+        {
+            range.report_catch_up(context);
+        }
+    }
+
+    /// Returns whether the records of `range`, whose catch-up is unreported, arrive promptly, and renews that measurement.
+    fn is_stream_prompt(&mut self, range: &Range, context: &NodeContext) -> bool {
+        let stream = self.find_stream(range.data.id).filter(|stream| stream.is_following());
+        let Some((&IncomingStream { donor, requested_at_us, .. }, since_us)) =
+            stream.zip(range.data.volatile.unreported_since_us)
+        else {
+            return false;
+        };
+        let is_pending = self.donor_queues.has_pending_snapshot(donor);
+        self.donor_channels.request_probe(donor, requested_at_us, is_pending, context);
+        self.donor_channels.is_prompt(donor, since_us, is_pending, context)
     }
 
     /// Applies `item`, unless the stream `stream_id` from `donor` has ended.
@@ -259,6 +297,9 @@ impl CatchUps {
             catch_up.as_ref().map_or(0, |catch_up| catch_up.compute_margin_bytes(ranges, context));
         let stream = (catch_up.and_then(|catch_up| catch_up.stream.as_mut()))
             .filter(|stream| (stream.donor, stream.id, stream.reset_count) == current);
+        // The first item answers the request, like a probe.
+        let requested_at_us = stream.as_ref().map(|stream| stream.requested_at_us);
+        self.donor_channels.record_arrival(donor, requested_at_us, context.get_time_us());
         let Some(stream) = stream else {
             self.charge_discarded_item(id, &item, context);
             return None;
@@ -285,6 +326,14 @@ impl CatchUps {
                     self.awaiting_snapshot.remove(&id);
                     self.donor_queues.record_installation(donor);
                     self.last_rebuild_us = is_rebuild.then_some(now_us).or(self.last_rebuild_us);
+                }
+                if matches!(event, Some(StreamEvent::CaughtUp)) {
+                    let range = ranges.find_mut(id)?;
+                    // A donor that sends no snapshot sends no records either.
+                    match !self.is_following(id) || self.is_stream_prompt(range, context) {
+                        true => range.report_catch_up(context),
+                        false => self.caught_up_ranges.push(id),
+                    }
                 }
                 return event;
             }
@@ -410,7 +459,7 @@ impl CatchUps {
             let reserved_bytes = catch_up.stream.take().map_or(0, |stream| stream.reserved_bytes);
             context.release_image_space(reserved_bytes);
             self.enqueue_range(id);
-        } else if catch_up.detect_stall(range, context) {
+        } else if catch_up.detect_stall(range, &mut self.donor_channels, context) {
             context.count_event("transfer_restarted");
             self.stop_stream(id, context);
         }
@@ -436,9 +485,10 @@ impl CatchUps {
             }
             let reset_count = self.reset_counts.get(&donor).copied().unwrap_or(0);
             catch_up.stream =
-                Some(IncomingStream::new(donor, self.stream_count, reset_count, is_probe));
+                Some(IncomingStream::new(donor, self.stream_count, reset_count, is_probe, now_us));
             self.stream_count += 1;
             self.donor_queues.record_request(donor);
+            self.donor_channels.request_probe(donor, now_us, true, context);
             self.awaiting_snapshot.insert(id);
         }
     }

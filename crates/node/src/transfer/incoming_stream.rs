@@ -6,6 +6,7 @@ use epochkv_consensus::{
     Closing, DiskTrust, Effects, EpochNumber, LogPosition, NodeId, RangeId, Record,
 };
 
+use super::donor_channels::DonorChannels;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::{LogRecord, SnapshotPart, StreamItem};
@@ -76,13 +77,20 @@ pub(super) struct IncomingStream {
     pub reserved_bytes: u64,
     /// The size of the parts that the snapshot holds in memory until it is installed.
     image_bytes: u64,
+    pub requested_at_us: u64,
     phase: Phase,
 }
 
 impl IncomingStream {
-    pub fn new(donor: NodeId, id: u64, reset_count: u64, is_probe: bool) -> Self {
+    pub fn new(
+        donor: NodeId,
+        id: u64,
+        reset_count: u64,
+        is_probe: bool,
+        requested_at_us: u64,
+    ) -> Self {
         let phase = if is_probe { Phase::Probing { image_bytes: 0 } } else { Phase::Requested };
-        Self { donor, id, reset_count, reserved_bytes: 0, image_bytes: 0, phase }
+        Self { donor, id, reset_count, reserved_bytes: 0, image_bytes: 0, requested_at_us, phase }
     }
 
     /// Returns whether the snapshot is installed, and the donor's records follow.
@@ -102,11 +110,21 @@ impl IncomingStream {
         }
     }
 
-    /// Returns whether the donor is suspected, or the replica `is_behind` for longer than [`STALL_TIMEOUT_US`].
-    pub fn detect_stall(&mut self, is_behind: bool, context: &mut NodeContext) -> bool {
+    /// Returns whether the donor is suspected, its channel is stuck, or the replica `is_behind` for longer than
+    /// [`STALL_TIMEOUT_US`]. That time does not run while the channel drains, since the closing may be queued in it.
+    pub fn detect_stall(
+        &mut self,
+        is_behind: bool,
+        channels: &mut DonorChannels,
+        context: &mut NodeContext,
+    ) -> bool {
         let now_us = context.get_time_us();
         context.links.monitor_peer(self.donor, now_us);
+        if is_behind || !self.is_following() {
+            channels.request_probe(self.donor, self.requested_at_us, !self.is_following(), context);
+        }
         if let Phase::Following { behind_since_us } = &mut self.phase {
+            let is_behind = is_behind && !channels.is_draining(self.donor, context);
             *behind_since_us = behind_since_us.or(Some(now_us)).filter(|_| is_behind);
             let timeout_us = context.backoff.scale_duration(STALL_TIMEOUT_US);
             if behind_since_us.is_some_and(|since_us| now_us > since_us + timeout_us) {
@@ -114,6 +132,7 @@ impl IncomingStream {
             }
         }
         context.links.is_suspected(self.donor)
+            || channels.is_stuck(self.donor, self.requested_at_us, context)
     }
 
     /// Applies `item` to the replica of range `id`. On a full disk, `margin_bytes` count in addition to its image.
@@ -159,7 +178,7 @@ impl IncomingStream {
                 let range = ranges.schedule(id).filter(|range| !range.data.is_quarantined);
                 let range = range.ok_or(StreamEnd::Obsolete)?;
                 range.data.supervision.is_caught_up = true;
-                range.broadcast_message(&range.describe_holding(context), context);
+                range.data.volatile.unreported_since_us = Some(context.get_time_us());
                 Ok(Some(StreamEvent::CaughtUp))
             }
             StreamItem::End => Err(StreamEnd::Obsolete),

@@ -10,6 +10,7 @@
 mod catch_up;
 mod copy_progress;
 mod donor;
+mod donor_channels;
 mod donor_queues;
 mod follower;
 mod incoming_stream;

@@ -26,6 +26,7 @@ mod rebuilds;
 mod request_ids;
 mod reservations;
 mod restores;
+mod returning_members;
 mod salvage;
 mod scripts;
 mod slow_nodes_in_moves;

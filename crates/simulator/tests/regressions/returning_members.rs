@@ -1,0 +1,144 @@
+//! Members that return while their donor's bulk channel holds the snapshots of other ranges.
+
+use std::ops::Range;
+
+use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
+use epochkv_kv::{Command, Condition, Operation};
+use epochkv_node::Request;
+use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
+
+use super::scripts::*;
+use super::transaction_origin::find_max_latency_ms;
+
+const RANGE_COUNT: u64 = 12;
+const RETURNING_NODE: u32 = 1;
+const ORIGIN: u32 = 2;
+/// The first donor of the returning node.
+const NEAREST_NODE: u32 = 2;
+const FAULT_MS: u64 = 6_000;
+/// The returning node has left its ranges by then, and the writes that it misses start.
+const ABSENCE_MS: u64 = 11_000;
+const RETURN_MS: u64 = 19_000;
+const END_MS: u64 = 36_000;
+/// At this rate the missed writes of all ranges take 7 s.
+const BULK_BYTES_PER_S: u64 = 400_000;
+
+/// Returns a put of `value_size` incompressible bytes into the range `index % RANGE_COUNT`.
+fn create_put(name: &str, index: u64, value_size: u64) -> Request {
+    let compute_byte = |offset: u64| {
+        let hash = (index << 32 | offset).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        ((hash ^ hash >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 56) as u8
+    };
+    let value = Vec::from_iter((0..value_size).map(compute_byte)).into();
+    let operation = Operation::Put { value, condition: Condition::Always, returns_previous: false };
+    let key = format!("range-{:02}/{name}-{index}", index % RANGE_COUNT);
+    Request::Write(Command { key: key.clone().into(), request_id: key.into(), operation })
+}
+
+/// Sends a small put every 20 ms, to each range in turn.
+fn send_measured_puts(times_ms: Range<u64>) -> Script {
+    let send_put = |time_ms: u64| {
+        (time_ms * 1000, Action::SendMeasured(NodeId(ORIGIN), create_put("small", time_ms / 20, 8)))
+    };
+    times_ms.step_by(20).map(send_put).collect()
+}
+
+fn create_scenario(parts: &[Script]) -> Scenario {
+    let keys = (1..RANGE_COUNT).map(|index| format!("range-{index:02}").into()).collect();
+    let missed_puts = (0..4 * RANGE_COUNT).map(|index| {
+        let action = Action::SendOnce(NodeId(ORIGIN), create_put("large", index, 60_000));
+        ((ABSENCE_MS + 50 * index) * 1000, action)
+    });
+    let script = [
+        send_command(START_MS, ORIGIN, ConfigCommand::Split { keys, reason: "test".into() }),
+        send_measured_puts(FAULT_MS..END_MS),
+        missed_puts.collect(),
+        parts.concat(),
+        create_script(END_MS, Action::CheckReadiness(NodeId(RETURNING_NODE), true)),
+    ];
+    create_idle_scenario(PinnedProtocol::Timestamp, &script).with_delmora_regions(1)
+}
+
+fn limit_bulk_channel(bytes_per_s: u64) -> Script {
+    let action = Action::LimitBulkChannel(NodeId(RETURNING_NODE), Some(bytes_per_s));
+    create_script(ABSENCE_MS, action)
+}
+
+fn restart_node(fault: NodeFault) -> Script {
+    inject_fault(FAULT_MS, &[RETURNING_NODE], fault, RETURN_MS - FAULT_MS)
+}
+
+/// Stops the node for 300 of every 400 ms, so that it is slow until about `RETURN_MS`.
+fn stall_node() -> Script {
+    let stop = Action::Stop(NodeId(RETURNING_NODE), 300_000);
+    let times_ms = (FAULT_MS..FAULT_MS + 3_000).step_by(400);
+    times_ms.map(|time_ms| (time_ms * 1000, stop.clone())).collect()
+}
+
+/// A cutover delays a write by about one round trip.
+#[track_caller]
+fn assert_return_stalls_no_range(report: &RunReport) {
+    let latency_ms = find_max_latency_ms(report, RETURN_MS - 2_000);
+    assert!(latency_ms < 700, "Liveness at {RETURN_MS} ms: latency_ms {latency_ms}");
+}
+
+#[test]
+fn return_of_a_slow_node_stalls_no_range() {
+    let report = run_passing_scenario(create_scenario(&[
+        stall_node(),
+        limit_bulk_channel(BULK_BYTES_PER_S),
+    ]));
+    assert_eq!(report.load_counters.get_count("node_slow"), 1);
+    assert_return_stalls_no_range(&report);
+}
+
+#[test]
+fn return_of_a_restarted_node_stalls_no_range() {
+    let script = [restart_node(NodeFault::Kill), limit_bulk_channel(BULK_BYTES_PER_S)];
+    assert_return_stalls_no_range(&run_passing_scenario(create_scenario(&script)));
+}
+
+#[test]
+fn rebuild_of_an_emptied_node_stalls_no_range() {
+    // A rebuild uses all four donors.
+    let script = [restart_node(NodeFault::Wipe), limit_bulk_channel(BULK_BYTES_PER_S / 4)];
+    assert_return_stalls_no_range(&run_passing_scenario(create_scenario(&script)));
+}
+
+/// The closings wait in the bulk channel for longer than the timeout of a follower that is behind.
+#[test]
+fn switches_during_a_catch_up_stall_no_range_and_repeat_no_copy() {
+    let script = [
+        restart_node(NodeFault::Kill),
+        limit_bulk_channel(BULK_BYTES_PER_S),
+        send_command(RETURN_MS + 2_500, ORIGIN, ConfigCommand::Verify),
+    ];
+    let report = run_passing_scenario(create_scenario(&script));
+    assert_return_stalls_no_range(&report);
+    assert_eq!(report.load_counters.get_count("transfer_restarted"), 0);
+}
+
+#[test]
+fn member_that_is_behind_is_named_at_once_when_the_majority_needs_it() {
+    const KILL_MS: u64 = RETURN_MS + 3_000;
+    let script = [
+        restart_node(NodeFault::Kill),
+        limit_bulk_channel(BULK_BYTES_PER_S),
+        inject_fault(KILL_MS, &[4, 5], NodeFault::Kill, END_MS - KILL_MS + 1_000),
+    ];
+    let report = run_passing_scenario(create_scenario(&script));
+    let latency_ms = find_max_latency_ms(&report, END_MS - 5_000);
+    assert!(latency_ms < 700, "Liveness at {END_MS} ms: latency_ms {latency_ms}");
+}
+
+#[test]
+fn follower_changes_its_donor_when_the_bulk_channel_is_stuck() {
+    let stall = Action::StallBulkPath(
+        NodeId(NEAREST_NODE),
+        NodeId(RETURNING_NODE),
+        1_000 * (END_MS - RETURN_MS + 1_000),
+    );
+    let script = [restart_node(NodeFault::Kill), create_script(RETURN_MS, stall)];
+    assert_return_stalls_no_range(&run_passing_scenario(create_scenario(&script)));
+}

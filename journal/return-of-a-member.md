@@ -1,0 +1,52 @@
+# When a member that has caught up is named
+
+## Problem
+
+[The return of a member stalled its ranges](bugs/slow-members/return-stalls-ranges.md), because the records that it needed waited behind the snapshots of its other ranges.
+
+The first guess was that the node was still short of CPU time, and fell behind as a voter. **That was not the cause.** With two ranges and a starved node, the simulator showed no stall at a return. With twelve
+ranges, no CPU costs and a limited bulk channel, it showed the stall and the counters of the real run.
+
+## Options
+
+Only the last one was built in full.
+
+| Option | Why not |
+|---|---|
+| Name the member, but not as a proposer | It would still be its region's sender of votes, and hold back the log's collection. Such an epoch has no streams, and needs a second switch. |
+| Report after the node's last snapshot | A rebuilt replica protects nothing until it is named, and a large rebuild takes minutes. It remains the rule below cluster version 6. |
+| Send a follower's records on the control channel | It needs a handover between two ordered channels, and a slow follower would delay its node's votes. |
+| Limit the bulk channel to its delivery rate | The first 16 MiB leave before the rate is known. |
+| A probation of 3 s without stalls before each report | No gain with a starved node: the other origins' slowest booking at the return was 482 ms, against 479. |
+| **Probe the bulk channel, and report while it is prompt** | Chosen |
+
+A trusted member postpones its report while the others are a majority, since it can help to close the epoch anyway. A rebuilt, unverified or new replica does so only while the range has a spare voter or all its voters.
+
+## Measurements
+
+The simulator, with five nodes at Delmora's delays, twelve ranges, 2.9 MB of missed writes and a bulk channel of 400 kB/s. Each figure is one deterministic run.
+
+| Return | Slowest write before, ms | After | Deltas before | After |
+|---|---|---|---|---|
+| Of a slow node | 2,630 | 441 | 18 | 12 |
+| After a restart | 2,603 | 447 | 18 | 12 |
+
+## Mistakes on the way
+
+- The first version asked whether the range had a majority before the rebuilt node monitored the members. It found none, and reported at once.
+- It also probed from the first request, and put off every report by a tick. That moved the timing of all moves, and five unrelated scripts failed, two of them by under 6% of their latency limits.
+  Now a snapshot that arrives within a round trip and 200 ms needs no probe.
+
+## Leaving after two growing stalls
+
+[That rule](where-the-time-goes.md#a-rule-that-was-undone) was measured again with the fix: ten simulated nodes, 400 bookings/s for 24 s, and one node that needs about 0.3 of a CPU. No other origin failed a booking.
+
+| The node's share of a CPU | 1/3 | 1/4 | 1/5 | 1/6 | 1/8 | 1/12 |
+|---|---|---|---|---|---|---|
+| Its own failed bookings, without the rule | 0 | 0 | 44 | 53 | 93 | 106 |
+| With it | 0 | 64 | 19 | 12 | 93 | 158 |
+| The others' slowest booking in ms, without the rule | 284 | 2,060 | 1,663 | 2,174 | 1,685 | 1,669 |
+| With it | 284 | 2,111 | 1,663 | 2,216 | 1,685 | 1,668 |
+
+The rule makes one of the two expected failures pass, and leaves the other at 48 failed bookings. It [gained more at 1,600 bookings/s](slow-nodes-and-bookings.md#a-node-that-falls-behind). On 45 machines it removed a node that had kept up
+for a minute. **It stays undone** until a run on separate machines shows a gain.
