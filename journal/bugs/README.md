@@ -489,6 +489,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A damaged cluster record kept an intact node from starting](storage/damaged-cluster-record.md) | Fixed |
 | B | [A node whose log had lost its cluster version panicked at a checkpoint](storage/panic-after-lost-version-record.md) | Fixed after 0.4.0 |
 | B | [A set-aside log kept the disk full, and the rebuild that would free it waited for space](storage/set-aside-log-blocks-rebuild.md) | Partly fixed at 0.3.0 |
+| B | [A slow copy made its node's other ranges refuse writes](storage/slow-copy-limits-writes.md) | Fixed after 0.4.0 |
 | B | [A start needed up to 22 times the data's size to load increments](storage/start-memory-of-increments.md) | Fixed after 0.4.0 |
 | C | [A verification waited for one paced snapshot per range](storage/digests-behind-snapshots.md) | Fixed |
 | C | [An intact log of an earlier release counted as torn](storage/intact-old-log-counts-as-torn.md) | Open at 0.3.0 |

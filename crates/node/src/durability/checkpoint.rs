@@ -220,6 +220,16 @@ impl Checkpointer {
         context.count_event("checkpoint");
     }
 
+    /// Returns the target of a checkpoint that has no file left to write, while the log approaches its bound.
+    pub fn find_blocked_target(&self, context: &NodeContext) -> Option<LogPosition> {
+        let checkpoint = self.checkpoint.as_ref()?;
+        let is_blocked = !self.has_job
+            && !checkpoint.has_failed_write
+            && checkpoint.pending_files.is_empty()
+            && context.log_backlogs.get_own_backlog() != LogBacklog::Normal;
+        is_blocked.then_some(checkpoint.target)
+    }
+
     /// Runs after each batch.
     pub fn update_log_backlog(&self, context: &mut NodeContext) {
         let (log_bytes, max_log_bytes) =

@@ -114,6 +114,9 @@ impl Node {
             &mut self.ranges,
             &mut self.context,
         );
+        if let Some(target) = self.checkpointer.find_blocked_target(&self.context) {
+            self.catch_ups.restart_snapshots_before(target, &mut self.context);
+        }
         let is_finishing_rebuild = self.set_aside_files.has_files()
             && excludes_full_members(&self.context)
             && self.catch_ups.has_recent_rebuild(self.context.get_time_us())

@@ -51,6 +51,8 @@ pub(crate) struct CatchUps {
     donor_channels: DonorChannels,
     /// The ranges that have caught up since the last flush, and have not reported that.
     caught_up_ranges: Vec<RangeId>,
+    /// See [`Self::restart_snapshots_before`]. It ends with the last catch-up.
+    buffers_snapshots: bool,
     /// When a snapshot last replaced a missing or quarantined replica.
     last_rebuild_us: Option<u64>,
 }
@@ -84,6 +86,21 @@ impl CatchUps {
     pub fn find_oldest_snapshot_position(&self) -> Option<LogPosition> {
         let streams = self.awaiting_snapshot.iter().filter_map(|&id| self.find_stream(id));
         streams.filter_map(IncomingStream::find_snapshot_position).min()
+    }
+
+    /// Restarts the unfinished snapshots with a part before the log position `target`, which block a checkpoint. From
+    /// then on, each snapshot is logged only once it is complete. A full disk refuses growth anyway, and must reserve
+    /// space for each part.
+    pub fn restart_snapshots_before(&mut self, target: LogPosition, context: &mut NodeContext) {
+        let is_blocking = |&id: &RangeId| {
+            let position = self.find_stream(id).and_then(IncomingStream::find_snapshot_position);
+            position.is_some_and(|position| position < target) && !context.lacks_disk_space(id)
+        };
+        for id in Vec::from_iter(self.awaiting_snapshot.iter().copied().filter(is_blocking)) {
+            context.count_event("snapshot_blocked_checkpoint");
+            self.buffers_snapshots = true;
+            self.stop_stream(id, context);
+        }
     }
 
     /// Notes that this node is a member of `epoch` and must obtain it. `holder` has it.
@@ -212,6 +229,7 @@ impl CatchUps {
         if self.by_range.is_empty() {
             context.set_receiving_exempt_records(false);
             self.arriving_ranges.clear();
+            self.buffers_snapshots = false;
         }
         let streams =
             self.awaiting_snapshot.iter().filter_map(|id| self.by_range.get(id)?.stream.as_ref());
@@ -484,8 +502,12 @@ impl CatchUps {
                 self.next_probe_us = now_us + probe_bytes / PROBE_BYTES_PER_US;
             }
             let reset_count = self.reset_counts.get(&donor).copied().unwrap_or(0);
-            catch_up.stream =
-                Some(IncomingStream::new(donor, self.stream_count, reset_count, is_probe, now_us));
+            let mut stream =
+                IncomingStream::new(donor, self.stream_count, reset_count, is_probe, now_us);
+            if self.buffers_snapshots && !context.lacks_disk_space(id) {
+                stream.start_buffering();
+            }
+            catch_up.stream = Some(stream);
             self.stream_count += 1;
             self.donor_queues.record_request(donor);
             self.donor_channels.request_probe(donor, now_us, true, context);

@@ -57,6 +57,8 @@ enum Phase {
     Probing {
         image_bytes: u64,
     },
+    /// The snapshot's parts stay out of the log until the last one has arrived.
+    Buffering(Vec<SnapshotPart>),
     /// The snapshot's first part was logged at `position`.
     Installing {
         snapshot: Box<SnapshotBuilder>,
@@ -93,20 +95,32 @@ impl IncomingStream {
         Self { donor, id, reset_count, reserved_bytes: 0, image_bytes: 0, requested_at_us, phase }
     }
 
+    /// Makes the stream apply its snapshot only once that is complete, as if all parts had arrived then.
+    pub fn start_buffering(&mut self) {
+        self.phase = Phase::Buffering(Vec::new());
+    }
+
     /// Returns whether the snapshot is installed, and the donor's records follow.
     pub fn is_following(&self) -> bool {
         matches!(self.phase, Phase::Following { .. })
     }
 
     pub fn get_image_bytes(&self) -> u64 {
-        if matches!(self.phase, Phase::Installing { .. }) { self.image_bytes } else { 0 }
+        if matches!(self.phase, Phase::Buffering(_) | Phase::Installing { .. }) {
+            self.image_bytes
+        } else {
+            0
+        }
     }
 
     /// Returns the log position of the snapshot that is being installed.
     pub fn find_snapshot_position(&self) -> Option<LogPosition> {
         match self.phase {
             Phase::Installing { position, .. } => Some(position),
-            Phase::Requested | Phase::Probing { .. } | Phase::Following { .. } => None,
+            Phase::Requested
+            | Phase::Probing { .. }
+            | Phase::Buffering(_)
+            | Phase::Following { .. } => None,
         }
     }
 
@@ -163,9 +177,23 @@ impl IncomingStream {
         }
         match item {
             StreamItem::Snapshot(part) => {
-                self.add_snapshot_part(id, part, margin_bytes, ranges, context).map(|()| None)
+                self.image_bytes += compute_part_bytes(&part);
+                match &mut self.phase {
+                    Phase::Buffering(parts) => parts.push(part),
+                    _ => self.add_snapshot_part(id, part, margin_bytes, ranges, context)?,
+                }
+                Ok(None)
             }
-            StreamItem::SnapshotEnd => self.finish_snapshot(id, ranges, context).map(Some),
+            StreamItem::SnapshotEnd => {
+                if let Phase::Buffering(parts) = &mut self.phase {
+                    let parts = std::mem::take(parts);
+                    self.phase = Phase::Requested;
+                    for part in parts {
+                        self.add_snapshot_part(id, part, margin_bytes, ranges, context)?;
+                    }
+                }
+                self.finish_snapshot(id, ranges, context).map(Some)
+            }
             StreamItem::Record(epoch_number, record) => {
                 follow_record(id, epoch_number, record, ranges, context).map(|()| None)
             }
@@ -204,7 +232,6 @@ impl IncomingStream {
         if context.lacks_disk_space(id) {
             self.reserve_disk_space(id, &part, margin_bytes, ranges, context)?;
         }
-        self.image_bytes += compute_part_bytes(&part);
         let mut base = None;
         let (position, logged_part) = (context.log.get_next_position(), part.clone());
         match (part, &mut self.phase) {

@@ -95,9 +95,9 @@ fn log_stays_within_its_bound_while_snapshots_cannot_be_written() {
     }
 }
 
-/// A checkpoint waits for an arriving snapshot, so the log grows although the disk keeps up.
+/// A checkpoint cannot truncate the logged parts of an arriving snapshot.
 #[test]
-fn node_whose_checkpoint_waits_for_an_arriving_snapshot_is_not_slow() {
+fn slowly_arriving_snapshot_limits_no_writes_and_makes_no_node_slow() {
     let mut cluster = start_cluster();
     run_load(&mut cluster, 40);
     // Each range has 1.25 MB, so the rebuild lasts beyond the load.
@@ -107,7 +107,16 @@ fn node_whose_checkpoint_waits_for_an_arriving_snapshot_is_not_slow() {
     cluster.machines[2] = Default::default();
     cluster.start_node(2);
     cluster.run_for(15);
-    run_load(&mut cluster, 400);
-    assert_ne!(cluster.get_counter(2, "log_backlog_limits_writes"), 0);
+    let applied_count = run_load(&mut cluster, 400);
+    assert!(applied_count > 360, "applied_count {applied_count}");
+    assert_ne!(cluster.get_counter(2, "snapshot_blocked_checkpoint"), 0);
     assert_eq!(cluster.get_counter(2, "node_slow"), 0);
+
+    // The snapshots that were logged at their end must be replayed.
+    cluster.run_for(90);
+    assert!(cluster.get_node(2).get_status().is_ready);
+    cluster.start_node(2);
+    cluster.run_for(20);
+    assert!(cluster.get_node(2).get_status().is_ready);
+    assert_eq!(cluster.get_counter(2, "replica_lost"), 0);
 }
