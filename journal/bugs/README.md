@@ -324,6 +324,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Partly fixed |
 | C | [A script's limit of written values counted other scripts](redis/script-limit-counts-its-round.md) | Fixed |
 | C | [A script's own error `UNAVAILABLE` failed the connection's later commands](redis/script-error-fails-later-commands.md) | Fixed |
+| C | [A stopping node left commands unanswered at a command limit of 1](redis/stop-at-command-limit-1.md) | Fixed |
 | C | [The immediate retry of a script cancelled its own ID](redis/script-retry-cancels-itself.md) | Fixed |
 
 ## request-ids

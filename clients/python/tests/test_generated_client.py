@@ -58,3 +58,10 @@ def test_protocol_errors_are_refusals(cluster: Cluster) -> None:
         (grpc.StatusCode.UNIMPLEMENTED, "REFUSAL_REASON_INVALID"),
         (grpc.StatusCode.INVALID_ARGUMENT, "REFUSAL_REASON_INVALID"),
     ]
+
+
+@pytest.mark.xfail(raises=grpc.RpcError, strict=True, reason="a known issue")
+def test_list_of_addresses_needs_no_default_authority(cluster: Cluster) -> None:
+    request, address = proto.GetRequest(key=b"key").SerializeToString(), cluster.list_endpoints()[0]
+    with grpc.insecure_channel(f"ipv4:{address},{address}") as channel:
+        channel.unary_unary("/epochkv.v1.KeyValue/Get")(request, timeout=30)

@@ -351,7 +351,7 @@ impl<'a> Connection<'a> {
     /// Admits buffered commands, which count as arriving at `now`, and encodes finished replies.
     fn process_commands(&mut self, now: Instant) {
         self.session.refresh_grant();
-        if self.pipeline.take_has_failure() {
+        if self.pipeline.take_has_failure(self.has_input_at_shutdown && !self.input.is_empty()) {
             self.failed_at = Some(now);
             self.input_delay.record_failure();
         }

@@ -77,8 +77,8 @@ pub struct Pipeline {
     /// How much earlier than their deadlines the commands fail: nonzero from a write without a request ID until all replies have left.
     /// go-redis before 9.22 resends a pipeline after 3 s, which is below the default request timeout, and would apply that write again.
     deadline_advance: Duration,
-    /// See [`Self::take_has_failure`].
-    has_failure: bool,
+    /// The largest count of commands at a failure since [`Self::take_has_failure`], or 0 without one.
+    command_count_at_failure: usize,
 }
 
 /// Returns the tag of a request for the key at `key_index` of the command with `sequence`. The keys of a transaction can each
@@ -407,7 +407,8 @@ impl Pipeline {
 
     /// Refuses the commands with `sequences`, none of which is at the node, the later commands on their keys, and the scans.
     fn refuse_commands(&mut self, mut sequences: Vec<u64>, cause: &str) {
-        self.has_failure |= self.commands.get_count() > 1;
+        self.command_count_at_failure =
+            self.command_count_at_failure.max(self.commands.get_count());
         while let Some(sequence) = sequences.pop() {
             let Some(task) = self.commands.find_task(sequence) else { continue };
             for (key_index, key) in task.get_keys().iter().enumerate() {
@@ -461,9 +462,10 @@ impl Pipeline {
         deadline.into_iter().chain(self.unresolved_ids.find_round_time(now)).min()
     }
 
-    /// Returns whether a command has failed beside other commands since the last call.
-    pub fn take_has_failure(&mut self) -> bool {
-        std::mem::take(&mut self.has_failure)
+    /// Returns whether a command has failed beside other commands since the last call. With `has_unadmitted_command`, one of
+    /// them is still in the connection's input.
+    pub fn take_has_failure(&mut self, has_unadmitted_command: bool) -> bool {
+        std::mem::take(&mut self.command_count_at_failure) + usize::from(has_unadmitted_command) > 1
     }
 
     /// Encodes the leading replies until `output` has `max_output_size` bytes.

@@ -260,7 +260,7 @@ async fn shutdown_does_not_separate_the_errors_of_a_key() {
 /// The writes beyond `max_command_count` are still in the input buffer when the first ones fail.
 #[tokio::test(start_paused = true)]
 async fn shutdown_refuses_the_writes_of_a_failed_key_above_the_command_limit() {
-    for max_command_count in [100, 2] {
+    for max_command_count in [100, 2, 1] {
         let mut connection = TestConnection::with_command_limit(max_command_count);
         let commands = format!("SET a 0\r\n{}", "ONCE x DEL a\r\nDEL a\r\n".repeat(5));
         let (_, tag, sink) = connection.submit_commands(&commands).await.remove(0);
