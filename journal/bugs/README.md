@@ -178,7 +178,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [An import that resumed from a checkpoint of 0.2.0 undid deletes](import-export/import-resumes-old-checkpoint.md) | Upgrade step |
 | A | [The rerun of an import in a restored cluster undoes writes](import-export/import-restarts-after-restore.md) | Fixed |
 | B | [An import filled one node, because its split ignored its request records](import-export/import-split-ignores-request-records.md) | Fixed |
-| C | [A late resumed import treats keys that never had a value as uncertain](import-export/resumed-import-version-floor.md) | Open at 0.3.0 |
+| C | [A late resumed import treats keys that never had a value as uncertain](import-export/resumed-import-version-floor.md) | Partly fixed |
 | C | [A write that could not connect printed no JSON](import-export/json-missing-after-refusal.md) | Fixed |
 | C | [An import failed when its only endpoint stopped](import-export/import-reconnects-per-block.md) | Fixed |
 | C | [An import stopped for good at a hold, and blamed the clocks](import-export/import-stops-at-hold.md) | Fixed |

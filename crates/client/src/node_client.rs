@@ -309,6 +309,7 @@ impl NodeClient {
         Ok(BackupStream {
             epoch: decode_json(&header.epoch)?,
             version_floor: header.version_floor,
+            restored_version_floor: header.restored_version_floor,
             removed_ids: proto::decode_optional_json(&header.removed_ids)?.unwrap_or_default(),
             reopened_keys: proto::decode_optional_json(&header.reopened_keys)?.unwrap_or_default(),
             expired_ids: proto::decode_optional_json(&header.expired_ids)?,
@@ -364,6 +365,8 @@ pub struct BackupStream {
     pub epoch: Epoch,
     /// The version of the range's absent keys.
     pub version_floor: u64,
+    /// The version that the latest finished restore has given to absent keys, or 0.
+    pub restored_version_floor: u64,
     /// The request IDs whose records an operator may have removed.
     pub removed_ids: RemovedIdSet,
     /// The keys that accept new permanent request IDs despite `removed_ids`.

@@ -245,6 +245,7 @@ fn create_header(RangeCopy { epoch, store, horizon_s, .. }: &RangeCopy) -> Backu
     BackupChunk {
         epoch: encode_json(epoch),
         version_floor: store.get_version_floor(),
+        restored_version_floor: store.get_restored_version_floor(),
         is_confirmed: true,
         has_queues: store.iter_queued_keys().next().is_some(),
         removed_ids: removed_ids.as_ref().map(encode_json).unwrap_or_default(),

@@ -32,6 +32,7 @@ pub use self::create::{CreatedBackup, create_backup};
 pub use self::id_removal::{IdRemovalOptions, IdRemovalPlan};
 pub use self::id_reopening::{read_fenced_keys, reopen_keys};
 pub use self::location::BackupLocation;
+pub(crate) use self::range_copies::fetch_restored_version_floor;
 pub use self::reader::{Backup, BackupOrigin, BackupSelection};
 pub use self::restore::{RestoreOptions, RestoreSummary, check_backup, restore_backup};
 pub use self::s3::S3Prefix;

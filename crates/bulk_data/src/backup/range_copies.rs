@@ -11,12 +11,12 @@ use std::time::{Duration, Instant};
 
 use epochkv_api::{KeyInterval, NodeId, NodeInfo, Route};
 use epochkv_client::{AdminClient, BackupStream, CopyQuery, NodeClient, Refusal, RefusalReason};
-use epochkv_kv::SelectionQuery;
+use epochkv_kv::{SelectionQuery, SnapshotQuery};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{Error, ProgressReporter, Result};
+use crate::{Error, NoProgress, ProgressReporter, Result};
 
 const MAX_CONCURRENT_COPY_COUNT: usize = 64;
 /// A node's limit of concurrent HTTP/2 streams.
@@ -53,6 +53,18 @@ pub(super) async fn read_interval_copies<T>(
     };
     let mut reader = RangeReader::new(admin).await?;
     reader.read_copies((intervals, CopyPace::Bounded), create_query, progress, read_copy).await
+}
+
+/// Returns [`BackupStream::restored_version_floor`] of the range of `key`. It needs the role `read` for all keys.
+pub(crate) async fn fetch_restored_version_floor(admin: &AdminClient, key: &[u8]) -> Result<u64> {
+    let create_query = |keys: &KeyInterval| {
+        CopyQuery::Snapshot(SnapshotQuery { keys: keys.clone(), records: None })
+    };
+    let intervals = (vec![KeyInterval::from_key(key)], CopyPace::Bounded);
+    let read_floor =
+        async |stream: BackupStream, _: &KeyInterval| Ok(stream.restored_version_floor);
+    let mut reader = RangeReader::new(admin).await?;
+    Ok(reader.read_copies(intervals, create_query, &NoProgress, read_floor).await?[0])
 }
 
 /// How many copies are open at a time.

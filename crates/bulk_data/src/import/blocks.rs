@@ -19,6 +19,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::checkpoint::{Checkpoint, ImportPosition, StartedBlock};
 use super::restarts::RestartDetector;
 use super::{ImportOptions, ImportSummary};
+use crate::backup::fetch_restored_version_floor;
 use crate::format::Record;
 use crate::load::{LoadClients, LoadObserver, write_commands};
 use crate::receipts::Receipts;
@@ -87,6 +88,8 @@ pub(super) struct BlockWriter<'a> {
     pub summary: ImportSummary,
     /// Whether this run, or the one that it resumes, may have written a record.
     pub may_have_effect: bool,
+    /// Whether the import has started in the cluster that this one was restored from.
+    pub is_inherited: bool,
 }
 
 impl BlockWriter<'_> {
@@ -276,6 +279,7 @@ impl BlockWriter<'_> {
         block: &[IndexedRecord],
     ) -> Result<Vec<IndexedRecord>> {
         let mut uncertain = UncertainRecords::default();
+        let unwritten_version = self.fetch_unwritten_version(&block[0].1.key).await;
         let reads = stream::iter(block.iter().cloned()).map(async |(index, record)| {
             self.client.get(record.key.clone()).await.map(|state| (index, record, state))
         });
@@ -291,7 +295,9 @@ impl BlockWriter<'_> {
                     self.summary.resumed_count += 1
                 }
                 Some(_) if !self.options.overwrites => self.summary.existing_count += 1,
-                None if state.version == 0 => unwritten_records.push((index, record)),
+                None if state.version == 0 || state.version == unwritten_version => {
+                    unwritten_records.push((index, record))
+                }
                 value => {
                     uncertain.record_count += 1;
                     uncertain.absent_count += u64::from(value.is_none());
@@ -306,6 +312,16 @@ impl BlockWriter<'_> {
         drop(states);
         self.report_uncertain_records(uncertain)?;
         Ok(unwritten_records)
+    }
+
+    /// Returns a version that only keys without a write since the import's start have. `key` is any of the records' keys.
+    async fn fetch_unwritten_version(&self, key: &[u8]) -> u64 {
+        // A backup has no tombstones, so a restore hides the deletes in its source.
+        if self.is_inherited {
+            return 0;
+        }
+        // With a token for some prefixes, or only one reachable endpoint, more records are uncertain.
+        fetch_restored_version_floor(self.admin, key).await.unwrap_or(0)
     }
 
     /// Fails if `uncertain` has a record and `uncertain_record_action` is `None`. Reports and counts skipped records.

@@ -86,9 +86,9 @@ pub async fn import_records(
         Ok(first.map(|record| record.key))
     };
     let mut options = options.clone();
-    if let Some(inherited) =
-        find_inherited_import(&client, &options, &identity, read_first_key).await?
-    {
+    let inherited = find_inherited_import(&client, &options, &identity, read_first_key).await?;
+    let is_inherited = inherited.is_some();
+    if let Some(inherited) = inherited {
         (identity.cluster_id, options.former_cluster_name) =
             (inherited.cluster_id, inherited.cluster_name);
     }
@@ -121,6 +121,7 @@ pub async fn import_records(
         checkpoint,
         summary: ImportSummary { record_count, resumed_count, ..Default::default() },
         may_have_effect: is_resumed,
+        is_inherited,
     };
     if is_resumed {
         writer.checkpoint.remove_superseded_files();

@@ -177,16 +177,9 @@ async fn import_that_spans_a_backup_and_its_increment_is_restored_completely() {
     check_restore(&source, get_location(&report), expected.trim_end()).await;
 }
 
-#[tokio::test]
-async fn range_that_has_purged_a_deletion_is_copied_in_full() {
-    let source = start_source(1, &["max_data_bytes=8388608"]).await;
-    let client = common::connect_client(&source.cluster, None).await;
-    source.run_line("range split m", 0);
-    for key in ["deleted", "kept", "other-range"] {
-        source.run_line(format!("put {key} 1"), 0);
-    }
-    take_settled_backup(&source, "full").await;
-    source.run_line("del deleted", 0);
+/// Fills the node of `runner` until it purges the range of the keys that start with `a`.
+pub async fn purge_tombstones(runner: &Runner) {
+    let client = common::connect_client(&runner.cluster, None).await;
     // A full node purges its tombstones. These have no request records.
     let mut key_count = 0;
     wait_until("the tombstones are purged", async || {
@@ -202,6 +195,19 @@ async fn range_that_has_purged_a_deletion_is_copied_in_full() {
         client.get("absent").await.unwrap().version > 0
     })
     .await;
+}
+
+#[tokio::test]
+async fn range_that_has_purged_a_deletion_is_copied_in_full() {
+    let source = start_source(1, &["max_data_bytes=8388608"]).await;
+    let client = common::connect_client(&source.cluster, None).await;
+    source.run_line("range split m", 0);
+    for key in ["deleted", "kept", "other-range"] {
+        source.run_line(format!("put {key} 1"), 0);
+    }
+    take_settled_backup(&source, "full").await;
+    source.run_line("del deleted", 0);
+    purge_tombstones(&source).await;
     source.run_line("backup next --base full", 0).assert_error_contains("were purged");
     wait_until("the node has room", async || client.put("later", "1").await.is_ok()).await;
     source.run_line("backup last --base next", 0);

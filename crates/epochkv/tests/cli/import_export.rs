@@ -653,18 +653,53 @@ async fn overwriting_import_of_a_stream_does_not_resume_after_another_import() {
     }
 }
 
-/// An expected failure: after a restore, a key that never had a value has a version above 0.
+/// Replaces the request ID in the checkpoint of [`interrupt_import`] by an expired one.
+fn expire_started_block(runner: &Runner) {
+    let mut checkpoint = read_checkpoint(runner);
+    checkpoint["finished_count"] = 0.into();
+    checkpoint["started_block"] = json!({"record_count": 1_000, "request_id": EXPIRED_ID});
+    write_checkpoint(&runner.get_path("a.csv.progress"), checkpoint);
+}
+
 #[tokio::test]
-#[should_panic(expected = "the import stops")]
 async fn import_that_resumes_late_on_a_restored_cluster_writes_the_absent_keys() {
     let (source, runner) = (Runner::start(1).await, Runner::start(1).await);
     source.run_line("backup backup", 0);
     runner.run_line(format!("restore {}", source.get_path("backup").display()), 0);
     let runner = interrupt_import_in(runner, "").await;
-    let mut checkpoint = read_checkpoint(&runner);
-    checkpoint["finished_count"] = 0.into();
-    checkpoint["started_block"] = json!({"record_count": 1_000, "request_id": EXPIRED_ID});
-    write_checkpoint(&runner.get_path("a.csv.progress"), checkpoint);
+    expire_started_block(&runner);
+    runner.run_line("del cap/000000", 0);
+    runner.run_line("import a.csv", 4).assert_error_contains("leaves 1 uncertain records");
+    runner.run_line("put cap/000000 500", 0);
+    runner.run_line("import a.csv", 0);
+    assert!(runner.run_line("export", 0).stdout == create_counter_csv(1_000).as_bytes());
+}
+
+#[tokio::test]
+async fn inherited_import_that_resumes_late_does_not_undo_a_delete_in_the_source() {
+    let (source, target) = (interrupt_import("").await, Runner::start(1).await);
+    expire_started_block(&source);
+    source.run_line("del cap/000000", 0);
+    let cluster_id = &source.run_json("backup backup", 0)["cluster_id"];
+    target.run_line(format!("restore {}", source.get_path("backup").display()), 0);
+    let line =
+        format!("import {} --restored-from {cluster_id}", source.get_path("a.csv").display());
+    target.run_line(line, 4).assert_error_contains("key \"cap/000000\" on line 2");
+    target.run_line("get cap/000000", 1);
+}
+
+/// An expected failure: after a purge, a key that never had a value has the version of a purged tombstone.
+#[tokio::test]
+#[should_panic(expected = "the import stops")]
+async fn import_that_resumes_late_after_a_purge_writes_the_absent_keys() {
+    let runner = super::backup_chains::start_source(1, &["max_data_bytes=8388608"]).await;
+    // A purge needs a horizon that advances, as it does while a request record awaits its expiry.
+    runner.run_line("put earlier 1", 0);
+    super::backup_chains::purge_tombstones(&runner).await;
+    let has_room = async || runner.create_command("put later 1").output().unwrap().status.success();
+    common::wait_until("the node has room", has_room).await;
+    let runner = interrupt_import_in(runner, "").await;
+    expire_started_block(&runner);
     let output = runner.create_command("import a.csv").output().unwrap();
     assert!(
         !String::from_utf8_lossy(&output.stderr).contains("--uncertain-records"),

@@ -52,6 +52,12 @@ impl Store {
         Box::new(entries.filter_map(move |entry| find_backup_item(&self.keys, entry, since_s)))
     }
 
+    /// Returns the version floor of the latest finished restore, or 0. That restore has left no lower version in any range, so
+    /// a key that still has this version has not been written since.
+    pub fn get_restored_version_floor(&self) -> u64 {
+        if self.is_expiry_paused() { 0 } else { self.keys.purge_state.requested_version_floor }
+    }
+
     /// Returns the first read of a snapshot's round, for `keys`.
     pub fn summarize_queues(&self, keys: &KeyInterval) -> QueueSummary {
         let drained_count = self.progress.drained_count;
