@@ -17,7 +17,8 @@ Found by a model, by reading the code and in the simulator.
 **Why it was undone.** Each pause restarted and lengthened the wait of all earlier drains. An independent test of the fixes, by a model, ran `export` in a loop for 40 s, on five nodes with 60 transactions/s.
 Watch events came up to 42 s late, against 4.2 s before the attempt and a promised 8 s. That needs neither load nor a fault, so it is worse than this bug.
 
-**What remains.** With the attempt and the later admission of stalls, the simulator's run failed no booking; it was not repeated without the attempt. A separate rate for each pause would postpone no earlier drain, but its watch delays are unmeasured. At 85%, a single pause of 8 s caused refusals; that was not repeated. The resumption ignores the load. On real nodes, other work on the machine hid any effect.
+**What remains.** The drains of a pause of 8 s now [resume within 8 s](interrupted-backup-delays-watches.md); the figures here are from before that. A command could wait that long before its next round, which was not tried.
+With the attempt and the later admission of stalls, the simulator's run failed no booking; it was not repeated without the attempt. A separate rate for each pause would postpone no earlier drain, but its watch delays are unmeasured. At 85%, a single pause of 8 s caused refusals; that was not repeated. The resumption ignores the load. On real nodes, other work on the machine hid any effect.
 
 **Test.** `further_pause_releases_no_deferred_drain_early` is expected to fail. `repeated_pauses_postpone_no_earlier_drain` fails with the attempt.
 

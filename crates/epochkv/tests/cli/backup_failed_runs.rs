@@ -20,8 +20,10 @@ async fn start_source() -> Runner {
 
 /// Runs `line` with a file size limit that the large range exceeds. `SIGXFSZ` kills the command unless `handles_error`.
 fn run_with_size_limit(runner: &Runner, line: &str, handles_error: bool) {
-    let trap = if handles_error { "trap '' XFSZ;" } else { "" };
-    let script = format!("{trap} ulimit -c 0 -f 100; {} {line}; exit $?", get_binary_path());
+    // A shell cannot restore a signal that its parent ignores.
+    let action = if handles_error { "ignore" } else { "default" };
+    let command = format!("env --{action}-signal=XFSZ {} {line}", get_binary_path());
+    let script = format!("ulimit -c 0 -f 100; {command}; exit $?");
     let mut shell = Command::new("bash");
     shell.args(["-c", &script]).current_dir(runner.get_path(".")).env_clear();
     shell.env("EPOCHKV_CLUSTER", runner.cluster.get_layout().get_cluster_path());
