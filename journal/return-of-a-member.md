@@ -50,3 +50,6 @@ The simulator, with five nodes at Delmora's delays, twelve ranges, 2.9 MB of mis
 
 The rule makes one of the two expected failures pass, and leaves the other at 48 failed bookings. It [gained more at 1,600 bookings/s](slow-nodes-and-bookings.md#a-node-that-falls-behind). On 45 machines it removed a node that had kept up
 for a minute. **It stays undone** until a run on separate machines shows a gain.
+
+On processes, the quota that falls from 90 to 60% of the need decided nothing, because the machine had no spare CPU time: the p99 without a fault was 0.8 to 2.5 s. Of 167,430 bookings, 89,532, 71,554 and 71,546
+failed with the fix, and 61,943 in one run without it. They failed in all regions, also in phases without a switch. Two further runs of each build were overloaded before the fault. It needs a repetition on an idle machine.

@@ -159,6 +159,20 @@ fn recovery_names_no_member_that_has_fallen_silent_meanwhile() {
     trial.run_trial().assert_cost(1_000, 1, 3, "two failures");
 }
 
+/// An expected failure: the silence of node 9 is too short at the closing, so the successor waits for its timeout.
+#[test]
+#[should_panic(expected = "late second failure")]
+fn member_that_fails_just_before_a_closing_costs_no_second_recovery() {
+    let mut trial = Trial::new(&[7, 9], 4_000);
+    trial.delay_links(0, 9, &MEMBERS, 380);
+    trial.delay_links(30, 9, &MEMBERS, 0);
+    for member in MEMBERS.into_iter().filter(|&member| member != 9) {
+        trial.add_action(1_400, Action::CutLink(NodeId(9), NodeId(member), 2_700_000));
+    }
+    trial.add_action(1_250, Action::Stop(NodeId(7), 3_000_000));
+    trial.run_trial().assert_cost(1_000, 1, 3, "late second failure");
+}
+
 #[test]
 fn last_write_that_reached_one_member_costs_no_fetch() {
     // Node 10 is the only one to get the write, and neither the sealer nor near it.

@@ -6,7 +6,7 @@ Found by an independent test of watches and backups, by a model. With delayed li
 
 **Fix.** While the others are a majority, the successor omits a named member that has been silent for 450 ms and has not reported. [The design](../../stall-after-a-failure.md#silent-members) has the options.
 
-**Left open.** A member whose silence is shorter at the closing is still named, as is any while a node is overloaded. No sealer can know of a failure that has not reached it. The second recovery then takes its round trips on the delayed links. The seeds that showed the bug belong to earlier code, and were not repeated.
+**Left open.** A member whose silence is shorter at the closing is still named, as is any while a node is overloaded. No sealer can know of a failure that has not reached it. The second recovery then takes its round trips on the delayed links. The seeds that showed the bug belong to earlier code, and were not repeated. `member_that_fails_just_before_a_closing_costs_no_second_recovery` is expected to fail: it has two switches.
 
 ## Record
 

@@ -2,7 +2,7 @@
 
 Found by a review of the fix that stopped such a node from counting as slow, by a model.
 
-**How it showed.** A rebuilding node received one range so slowly that its log passed `max_log_bytes`. The ranges in which it already voted refused writes as overloaded until that range had arrived.
+**How it showed.** A rebuilding node received one range so slowly that its log passed `max_log_bytes`. The ranges in which it already voted refused writes as overloaded until that range had arrived: 164 of the test's 400 writes were applied.
 
 **Cause.** Each part of a snapshot was logged on arrival, and a replay needs all of them. So no checkpoint could truncate the log until the last one.
 
