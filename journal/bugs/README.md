@@ -243,7 +243,9 @@ A state "at 0.3.0" has not been updated since that release;
 
 | Class | Bug | State |
 |---|---|---|
+| B | [A long cycle of a proposer repeated all of its attempts](overload/busy-proposer-repeats-attempts.md) | Fixed after 0.4.0 |
 | B | [A sudden rise below the capacity failed bookings](overload/sudden-rise-fails-bookings.md) | Fixed after 0.4.0 |
+| B | [Bookings sustained an overload after its end](overload/bookings-sustain-overload.md) | Partly fixed after 0.4.0 |
 | B | [Contending conditional puts kept large writes out](overload/large-write-starvation.md) | Partly fixed at 0.3.0 |
 | B | [Each replica kept the peak capacity of its queues](overload/replica-queue-capacity.md) | Fixed |
 | B | [Idle readers at the connection limit excluded the operator](overload/idle-connections-exclude-admin.md) | Fixed |

@@ -80,6 +80,11 @@ impl Backoff {
         self.max_delay_us > NORMAL_DELAY_US
     }
 
+    /// Returns the recent maximum of the median of the peers' processing delays.
+    pub fn get_common_delay_us(&self) -> u64 {
+        self.median_delay_us
+    }
+
     /// Returns `count`, divided twice by the factor of [`Self::scale_duration`], so that the work in flight shrinks
     /// faster than its timeouts grow.
     pub fn scale_limit(&self, count: usize) -> usize {

@@ -126,6 +126,19 @@ fn returning_majority_needs_little_more_than_one_ballot_per_range() {
     assert_eq!(count_failures(&report, 24..u64::MAX), 0);
 }
 
+/// An expected failure: the catch-ups and switches of all ranges take the CPU time of the writes.
+#[test]
+#[should_panic(expected = "writes have failed")]
+fn writes_succeed_two_seconds_after_a_majority_returns_without_spare_cpu_time() {
+    let trial = Trial {
+        fault: NodeFault::Kill,
+        faulty_nodes: 1..4,
+        ..Trial::new(Some(PinnedProtocol::Dependency))
+    };
+    let failure_count = count_failures(&trial.run_trial(), TRIGGER_S.end + 2..u64::MAX);
+    assert_eq!(failure_count, 0, "writes have failed");
+}
+
 /// Returns the count of ranges that leave dependency order after a simultaneous burst of conflicts in each, while the
 /// cycles of three peers of their coordinator last `cycle_us`.
 fn count_escapes(range_count: u64, cycle_us: u64) -> u64 {
@@ -160,13 +173,25 @@ fn count_improvements(range_count: u64, cycle_us: u64) -> u64 {
 }
 
 /// Runs `script`. From [`LOAD_START_S`] until `end_us`, the cycles of nodes 2, 4 and 5 last `cycle_us`.
-fn run_with_slow_peers(mut script: Vec<(u64, Action)>, cycle_us: u64, end_us: u64) -> RunReport {
+fn run_with_slow_peers(script: Vec<(u64, Action)>, cycle_us: u64, end_us: u64) -> RunReport {
+    run_with_intermittently_slow_peers(script, cycle_us, end_us, |_| true)
+}
+
+/// Like [`run_with_slow_peers`], but only the cycles whose time satisfies `is_slow_at` are long.
+fn run_with_intermittently_slow_peers(
+    mut script: Vec<(u64, Action)>,
+    cycle_us: u64,
+    end_us: u64,
+    is_slow_at: impl Fn(&u64) -> bool,
+) -> RunReport {
     const REQUEST_US: u64 = 10;
     for node in [2, 4, 5].map(NodeId) {
         script.push((LOAD_START_S * SECOND_US, Action::Fault(node, NodeFault::SlowCpu, end_us)));
         let times_us = (LOAD_START_S * SECOND_US..end_us).step_by(cycle_us as usize + 10_000);
         script.extend(
-            times_us.map(|time_us| (time_us, Action::Send(node, Request::Get("a".into())))),
+            times_us
+                .filter(&is_slow_at)
+                .map(|time_us| (time_us, Action::Send(node, Request::Get("a".into())))),
         );
     }
     let scenario = Scenario {
@@ -197,6 +222,25 @@ fn policy_improves_few_ranges_while_the_nodes_are_overloaded() {
     assert_eq!(count_improvements(50, 10_000), 50);
     let switch_count = count_improvements(50, 60_000);
     assert!((1..20).contains(&switch_count), "switch_count {switch_count}");
+}
+
+/// Returns how often node 1 stops voting. It does not run for 250 of every 400 ms, while the cycles of three peers last
+/// `cycle_us` for two of every three seconds.
+fn count_self_exclusions(cycle_us: u64) -> u64 {
+    let (start_us, end_us) = ((LOAD_START_S + 1) * SECOND_US, 18 * SECOND_US);
+    let mut script = Vec::new();
+    for (index, time_us) in (0..).zip((start_us..end_us).step_by(400_000)) {
+        script.push((time_us, Action::Send(NodeId(1), create_write(index, 0))));
+        script.push((time_us + 50_000, Action::Stop(NodeId(1), 250_000)));
+    }
+    let is_slow_at = |time_us: &u64| time_us / SECOND_US % 3 < 2;
+    let report = run_with_intermittently_slow_peers(script, cycle_us, end_us, is_slow_at);
+    report.load_counters.get_count("node_slow")
+}
+
+#[test]
+fn stalling_node_keeps_voting_between_the_long_cycles_of_its_overloaded_peers() {
+    assert_eq!([10_000, 130_000].map(count_self_exclusions), [1, 0]);
 }
 
 #[test]

@@ -14,7 +14,8 @@ then closed the window for ten ticks, and the stall's latency slowed the pace. T
 
 **What remains.** If the nodes that are left after the fault have no spare capacity, the backlog does not drain, and is refused some seconds later. The large switch with
 transactions so failed 1.7 to 2.5% on six shared CPUs.
-The original simulator scenario, at 30% of the capacity with the default timeout and a cost per KiB, still leaves 1 of 4,202 bookings without a result. The cause was not traced.
+The original simulator scenario, at 30% of the capacity with the default timeout and a cost per KiB, still leaves 1 to 420 of 4,202 bookings without a result, with six of twelve seeds.
+[The stall and its backlog outlast the timeout](../../overload-feedbacks.md#what-remains).
 
 ## Record
 

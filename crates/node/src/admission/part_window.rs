@@ -1,7 +1,7 @@
 //! The limit on an origin's parts in flight at one proposer, and the pace at which they leave.
 //!
-//! Only results change the limit. A stall has none, so the parts resume at the limit that they had before it, and one report
-//! of a long cycle cannot close the window tick after tick. See `journal/transaction-stalls.md`.
+//! Short of a lasting overload, only results change the limit. A stall has none, so the parts resume at the limit that they
+//! had before it, and one report of a long cycle cannot close the window tick after tick. See `journal/transaction-stalls.md`.
 
 /// The processing delay under overload. Pauses of a shared machine often exceed the target of single-key requests, whose
 /// window has a far higher minimum.
@@ -13,7 +13,7 @@ const RECENT_DELAY_PERCENT: u16 = 85;
 
 /// The sum of the lowest limits of an origin. Other processes can cause a delay that no limit removes.
 const MIN_TOTAL_LIMIT: f64 = 512.0;
-/// Above this delay, that minimum falls in inverse proportion.
+/// Above this delay, that minimum falls with the square of the delay. The parts of all origins must still finish in time.
 const MAX_HARMLESS_DELAY_MS: f64 = 100.0;
 /// An idle window has at least this limit, however many the origin has.
 const MIN_INITIAL_LIMIT: f64 = 128.0;
@@ -36,6 +36,11 @@ const DECAY_FACTOR: f64 = 0.9;
 const RESULT_DECAY_FACTOR: f64 = 0.75;
 /// With a lower share of the limit as recent results, the parts are stalled. A recovery has long cycles too.
 const MIN_RESULT_SHARE: f64 = 0.25;
+
+/// A delay above the target that lasts this long is overload even without results. The cycles of a recovery end sooner.
+const LASTING_OVERLOAD_US: u64 = 2_000_000;
+/// A transaction that has had its turn at one window may fill its others up to this multiple of their limits.
+const OVERDRAFT_FACTOR: f64 = 1.5;
 
 /// A window admits its limit in no less than this share of the latency. Parts that leave together make one long cycle at
 /// the proposer, in which the next ones miss their stamps.
@@ -89,6 +94,9 @@ pub(super) struct PartWindow {
     /// The decaying count of the parts with a result.
     recent_result_count: f64,
     has_result_in_tick: bool,
+    /// Since when `recent_delay_ms` has been above the target.
+    overloaded_since_us: Option<u64>,
+    has_lasting_overload: bool,
 }
 
 impl PartWindow {
@@ -109,10 +117,24 @@ impl PartWindow {
         if self.count_due_parts() < self.limit { self.paced_until_us } else { u64::MAX }
     }
 
+    /// Returns the parts in flight as a share of the limit.
+    pub fn get_utilization(&self) -> f64 {
+        self.count_due_parts() / self.limit
+    }
+
+    pub fn permits_overdraft(&self) -> bool {
+        self.get_utilization() < OVERDRAFT_FACTOR
+    }
+
+    /// Returns whether the proposer or the origin has recently had long cycles.
+    pub fn is_busy(&self) -> bool {
+        self.recent_delay_ms >= MIN_BUSY_DELAY_MS
+    }
+
     /// Returns whether a lack of CPU time limits the results, and not a stall or the slow start.
     pub fn is_at_capacity(&self) -> bool {
-        self.recent_delay_ms >= MIN_BUSY_DELAY_MS
-            && self.recent_result_count >= MIN_RESULT_SHARE * self.limit
+        self.has_lasting_overload
+            || (self.is_busy() && self.recent_result_count >= MIN_RESULT_SHARE * self.limit)
     }
 
     pub fn add_part(&mut self, lead_us: u32, context: WindowContext, now_us: u64) {
@@ -159,11 +181,19 @@ impl PartWindow {
     }
 
     fn get_min_limit(&self, context: WindowContext) -> f64 {
-        let factor = (MAX_HARMLESS_DELAY_MS / f64::from(self.delay_ms)).min(1.0);
+        let factor = (MAX_HARMLESS_DELAY_MS / f64::from(self.delay_ms)).min(1.0).powi(2);
         (context.get_base_limit() * factor).max(1.0)
     }
 
-    pub fn handle_tick(&mut self, context: WindowContext) {
+    pub fn handle_tick(&mut self, context: WindowContext, now_us: u64) {
+        self.overloaded_since_us = (self.recent_delay_ms > TARGET_DELAY_MS)
+            .then(|| self.overloaded_since_us.unwrap_or(now_us));
+        self.has_lasting_overload =
+            self.overloaded_since_us.is_some_and(|at_us| now_us >= at_us + LASTING_OVERLOAD_US);
+        // Parts that time out have no result, and as many others would follow them.
+        if self.has_lasting_overload && self.recent_result_count < MIN_RESULT_SHARE * self.limit {
+            self.limit = self.get_min_limit(context).clamp(self.limit * DECAY_FACTOR, self.limit);
+        }
         if std::mem::take(&mut self.has_result_in_tick) {
             let used_limit = match self.delay_ms > TARGET_DELAY_MS {
                 true => {
@@ -202,7 +232,7 @@ mod tests {
             window.remove_part();
             window.record_result(latency_us, CONTEXT);
         }
-        window.handle_tick(CONTEXT);
+        window.handle_tick(CONTEXT, 0);
         count
     }
 
@@ -218,7 +248,7 @@ mod tests {
         let mut window = PartWindow { limit: 4_000.0, ..PartWindow::default() };
         for delay_ms in [[300; 10], [0; 10], [0; 10]].concat() {
             window.record_delay(delay_ms);
-            window.handle_tick(CONTEXT);
+            window.handle_tick(CONTEXT, 0);
         }
         assert!(!window.is_at_capacity());
         let counts = [0; 2].map(|delay_ms| run_round_trip(&mut window, delay_ms, 3_000_000));
@@ -228,8 +258,21 @@ mod tests {
     #[test]
     fn lasting_delay_halves_the_limit_per_round_trip_down_to_the_minimum() {
         let mut window = PartWindow { limit: 1_600.0, ..PartWindow::default() };
-        let counts = [200; 5].map(|delay_ms| run_round_trip(&mut window, delay_ms, LATENCY_US));
-        assert_eq!(counts, [1_600, 800, 400, 256, 256]);
+        let counts = [200; 6].map(|delay_ms| run_round_trip(&mut window, delay_ms, LATENCY_US));
+        assert_eq!(counts, [1_600, 800, 400, 200, 128, 128]);
+    }
+
+    #[test]
+    fn lasting_delay_without_results_is_overload_and_lowers_the_limit() {
+        let mut window = PartWindow { limit: 1_600.0, ..PartWindow::default() };
+        let states = [0..15, 15..60].map(|ticks| {
+            for tick in ticks {
+                window.record_delay(200);
+                window.handle_tick(CONTEXT, tick * 100_000);
+            }
+            (window.is_at_capacity(), window.limit as usize)
+        });
+        assert_eq!(states, [(false, 1_600), (true, 128)]);
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub(crate) struct WaitQueue {
     taken_count: usize,
     /// The permitted wait, if a backlog at the capacity has shortened it.
     wait_limit_us: Option<u64>,
+    /// Whether the last tick has refused a transaction.
+    is_refusing: bool,
     ticked_at_us: u64,
 }
 
@@ -71,6 +73,18 @@ impl WaitQueue {
     /// Permits a wait of at least `wait_us`, which had another cause than this queue.
     pub fn extend_wait_limit(&mut self, wait_us: u64) {
         self.wait_limit_us = self.wait_limit_us.map(|limit_us| limit_us.max(wait_us));
+    }
+
+    /// Returns whether overload makes the queue refuse transactions that have waited for less than `item`.
+    pub fn is_refusing_item(
+        &self,
+        submitter: Submitter,
+        item: WaitingTransaction,
+        now_us: u64,
+    ) -> bool {
+        self.is_refusing
+            && submitter.repeats_refused_requests()
+            && self.wait_limit_us.is_some_and(|limit_us| now_us > item.arrived_at_us + limit_us)
     }
 
     /// Removes the transaction whose turn it is, and returns its request number.
@@ -108,6 +122,7 @@ impl WaitQueue {
 
     fn adapt_wait_limit(&mut self, is_at_capacity: bool, refused_count: usize, now_us: u64) {
         let elapsed_us = now_us - std::mem::replace(&mut self.ticked_at_us, now_us);
+        self.is_refusing = is_at_capacity && refused_count > 0;
         let removed_count = std::mem::take(&mut self.taken_count) + refused_count;
         let oldest = self
             .items
@@ -169,6 +184,21 @@ mod tests {
             let (_, wait_us) = run_load(offered_count, stall_us, false);
             assert!(wait_us <= MIN_WAIT_US + 2 * TICK_US, "{offered_count}: wait_us {wait_us}");
         }
+    }
+
+    #[test]
+    fn only_a_refusing_queue_refuses_an_old_transaction_whose_outcome_is_definite() {
+        let mut queue = WaitQueue { wait_limit_us: Some(MIN_WAIT_US), ..WaitQueue::default() };
+        let item = WaitingTransaction { request_number: 1, arrived_at_us: 0 };
+        let client = Submitter::Client { client: 0, is_ordered: false };
+        let list_verdicts = |queue: &WaitQueue| {
+            [client, Submitter::Unresolved]
+                .map(|submitter| queue.is_refusing_item(submitter, item, 3 * TICK_US))
+        };
+        assert_eq!(list_verdicts(&queue), [false, false]);
+        queue.add_item(client, item);
+        queue.remove_expired(true, TIMEOUT_US, 2 * TICK_US, &mut Vec::new());
+        assert_eq!(list_verdicts(&queue), [true, false]);
     }
 
     #[test]

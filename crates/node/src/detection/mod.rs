@@ -302,7 +302,10 @@ impl FailureDetector {
             let stalling_count =
                 iter_range_peers(context).filter(|&node| is_stalling(node)).count();
             let peer_count = iter_range_peers(context).count();
-            peer_count > 0 && 4 * stalling_count <= peer_count
+            // The delays of starved peers fluctuate, and this runs at each flush, so some instant would always qualify.
+            let is_shortage_common =
+                context.backoff.get_common_delay_us() > 1000 * u64::from(STALLING_DELAY_MS);
+            peer_count > 0 && 4 * stalling_count <= peer_count && !is_shortage_common
         };
         self.stall_meter.update_backoff(context.get_time_us(), is_exception);
         if let Some(notice) = self.stall_meter.take_notice(context.get_time_us()) {

@@ -48,7 +48,9 @@ impl Node {
             .into_iter()
             .for_each(|node| self.handle_reachability_change(node));
         for node in events.unresponsive {
-            self.restart_requests_at_peer(node);
+            self.requests.restart_forwarded_requests(node, &mut self.ranges, &mut self.context);
+            let (transactions, mut parts) = self.borrow_transactions();
+            transactions.handle_unresponsive_peer(node, &mut parts);
         }
         let max_early_bytes = self.context.get_settings().max_link_buffer_bytes;
         if self.adjacent_epochs.remove_old(now_us, max_early_bytes, &self.ranges) {

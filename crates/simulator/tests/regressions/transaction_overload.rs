@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
+use epochkv_control::ConfigCommand;
 use epochkv_kv::{
     Command, HoldAction, HoldLeg, HoldRequest, Operation, Transaction, TransactionOperation,
 };
@@ -105,7 +106,7 @@ fn three_times_the_capacity_keeps_the_goodput_and_does_not_outlast_the_burst() {
         send_bookings(LOAD_START_MS..11_000, 3 * CAPACITY_PER_S),
         send_bookings(11_000..14_000, CAPACITY_PER_S / 2),
     ]);
-    for name in ["request_timeout", "sim_response_unknown", "key_stalled"] {
+    for name in ["request_timeout", "sim_response_unknown", "key_stalled", "attempt_replaced"] {
         assert_eq!(report.load_counters.get_count(name), 0, "{name}");
     }
     let overloaded_ms = list_latencies_ms(&report, 6_000..11_000);
@@ -130,6 +131,19 @@ fn bookings_of_twelve_keys_beyond_their_capacity_keep_the_goodput() {
     let recovered_ms = list_latencies_ms(&report, 13_000..14_000);
     assert_eq!(recovered_ms.len(), 100);
     assert!(recovered_ms.last() < Some(&600), "latency_ms {:?}", recovered_ms.last());
+}
+
+/// An expected failure: the origins need about four seconds to shorten their queues.
+#[test]
+#[should_panic(expected = "answered bookings are slow")]
+fn rush_of_twelve_keys_on_several_proposers_is_answered_or_refused_promptly() {
+    let keys = ["b", "c", "d3", "d4", "d5", "d6", "d7", "d8", "d9"].map(Into::into).into();
+    let split = send_command(0, 1, ConfigCommand::Split { keys, reason: "test".into() });
+    let end = create_script(9_000, Action::RecordEpoch);
+    let parts = [split, send_wide_bookings(LOAD_START_MS..6_000, 1_800, 12), end];
+    let report = run_passing_scenario(create_load_scenario(&parts).with_delmora_regions(3));
+    let latency_ms = list_latencies_ms(&report, LOAD_START_MS..6_000).pop();
+    assert!(latency_ms < Some(1_500), "answered bookings are slow: latency_ms {latency_ms:?}");
 }
 
 #[test]
@@ -200,14 +214,18 @@ fn assert_all_have_results(report: &RunReport, bookings: &Script) {
     assert_eq!(failure_count, 0, "bookings have failed");
 }
 
-/// An expected failure: a booking gets no result with the default timeout, splits by load and the cost per KiB.
+/// An expected failure: a booking gets no result with the default timeout, splits by load and the cost per KiB. That
+/// happens with about half of the seeds.
 #[test]
 #[should_panic(expected = "bookings have failed")]
 fn bookings_wait_for_a_majority_that_is_cut_off_briefly() {
     let bookings = send_bookings(LOAD_START_MS..10_000, CAPACITY_PER_S * 30 / 100);
     let cut = inject_fault(6_000, &[6, 7, 8], NodeFault::Isolation, 1_400);
     let scenario = create_splitting_load_scenario(&[bookings.clone(), cut]);
-    assert_all_have_results(&run_passing_scenario(scenario.with_delmora_regions(2)), &bookings);
+    for seed in 0..16 {
+        let scenario = Scenario { seed, ..scenario.clone() }.with_delmora_regions(2);
+        assert_all_have_results(&run_passing_scenario(scenario), &bookings);
+    }
 }
 
 /// The cost is per queue event, because that per KiB would make the recovery a hundred times as costly as on processes.

@@ -65,6 +65,27 @@ fn parts_that_arrive_during_a_pause_of_their_proposer_are_not_late() {
     assert!(late_counts[1] < late_counts[0] + 14, "late_counts {late_counts:?}");
 }
 
+/// The reads make the cycles of all nodes last 200 ms, so that the votes arrive after the normal delay of an inquiry.
+#[test]
+fn votes_that_an_overload_delays_cause_no_inquiries() {
+    let slow_ms = LOAD_START_MS - 2_000..END_MS + 3_000;
+    let nodes = Vec::from_iter(1..=10);
+    let mut script =
+        inject_fault(slow_ms.start, &nodes, NodeFault::SlowCpu, slow_ms.end - slow_ms.start);
+    for &node in &nodes {
+        let read =
+            Action::Send(NodeId(node), Request::Get(if node > 5 { "a" } else { "z" }.into()));
+        let times_ms = (slow_ms.start + 21 * u64::from(node)..slow_ms.end).step_by(230);
+        script.extend(times_ms.map(|time_ms| (time_ms * 1000, read.clone())));
+    }
+    let cpu_costs = CpuCosts { request_us: 10, slowdown_factor: 20_000, ..CpuCosts::default() };
+    let report = run_bookings(cpu_costs, &[send_bookings(4, &nodes), script]);
+    let counts =
+        ["inquiry_sent", "fence_proposed"].map(|name| report.load_counters.get_count(name));
+    assert_eq!(counts, [0, 0]);
+    assert_ne!(report.load_counters.get_count("sim_response_transaction"), 0);
+}
+
 /// The delayed frames stand for a pause of the origin between its stamps and its frames.
 #[test]
 fn short_delays_of_some_parts_do_not_lengthen_the_lead_of_later_bookings() {

@@ -167,7 +167,7 @@ impl Views {
         let (undecided, now_us) = (self.views[id].list_undecided(), parts.context.get_time_us());
         self.detect_stall(id, undecided.first().copied(), parts);
         if !undecided.is_empty() {
-            self.collect_overdue_parts(id, &undecided, now_us);
+            self.collect_overdue_parts(id, &undecided, parts.context);
             self.views[id].queue.add_repetition_budget(undecided.len());
             self.mark_changed(id);
             self.schedule_visit(id, now_us + VISIT_RESOLUTION_US);
@@ -288,14 +288,15 @@ impl Views {
     /// Adds the retained outcomes for which no other key can ask, and asks about the old ones among the others.
     fn collect_forgotten(&mut self, id: ViewId, settle: &mut Settle, parts: &mut NodeParts) {
         let (now_us, mut overdue) = (parts.context.get_time_us(), Vec::new());
+        let delay_us = parts.context.backoff.scale_duration(RETAINED_INQUIRY_DELAY_US);
         for part in &mut self.views[id].retained {
             if !is_proposal_due(part.proposed_at_us, now_us) {
                 continue;
             }
             let state = self.attempts.get_mut(part.attempt);
             if state.settled_parts.iter_missing(part.count, part.index).next().is_some() {
-                let is_overdue = now_us
-                    >= state.next_inquiry_us.max(state.executed_at_us + RETAINED_INQUIRY_DELAY_US);
+                let is_overdue =
+                    now_us >= state.next_inquiry_us.max(state.executed_at_us + delay_us);
                 overdue.extend(is_overdue.then_some(part.attempt));
             } else if settle.forgotten.len() < MAX_SETTLE_ATTEMPT_COUNT
                 && restart_proposal_timer(&mut part.proposed_at_us, now_us)
