@@ -87,12 +87,11 @@ pub use epochkv_api::{
 pub use epochkv_control::ClusterVersion;
 pub use execution::Parallelism;
 pub use execution_task::ExecutionTask;
-pub use format::FrameError;
+pub use format::{FrameError, PauseAction};
 pub use job::{Job, JobResult};
 pub use memory::SMALL_PAYLOAD_BYTES;
 pub use node::{Node, open_node, open_node_with_position_files};
 pub use range_copy::{CopyRequest, RangeCopy};
-pub use transactions::PauseAction;
 pub use watches::{
     WATCH_HEARTBEAT_INTERVAL, WatchCommand, WatchError, WatchRequest, WatchResult, WatchUpdate,
 };

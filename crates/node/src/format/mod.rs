@@ -27,6 +27,7 @@ pub(crate) use self::record::{LogRecord, Metadata, SavedStep, SnapshotChunk};
 pub(crate) use self::relay::{Envelope, RelayPath, RelayedMessage};
 pub(crate) use self::restarts::{BootHash, RestartHistory, list_named_boots};
 pub(crate) use self::snapshot::*;
+pub use self::transaction::PauseAction;
 pub(crate) use self::transaction::*;
 pub(crate) use self::transition::Transition;
 pub(crate) use self::versions::VersionedContent;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use crate::format::PauseAction;
 
 /// The longest time for which a pause outlasts its start or its last extension. It ends the pause of a client that has died.
 const MAX_PAUSE_US: u64 = 8_000_000;
@@ -17,17 +17,6 @@ const MIN_GAP_US: u64 = 1_000_000;
 const RESUMPTION_FACTOR: u64 = 2;
 /// The most snapshots that a pause waits for, apart from administrators'.
 const MAX_SNAPSHOT_COUNT: usize = 1024;
-
-/// What a snapshot does with its pause of draining.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PauseAction {
-    /// Joins the latest pause, or else schedules one.
-    Request,
-    /// Restarts the timeout of a running pause that an administrator has requested.
-    Extend,
-    /// Ends the pause, unless another snapshot needs it.
-    Release,
-}
 
 /// Returns when the drain that `pause` has deferred since `due_us` resumes. Watch events wait for it, so it is deferred by
 /// at most [`MAX_PAUSE_US`], or by the duration of an extended pause.
