@@ -4,7 +4,7 @@ SETUP_STAGES := $(patsubst .ci/setup/%,setup-%,$(wildcard .ci/setup/*))
 BUILD_STAGES := build-tests build-release build-simulator
 COMPUTE_STAGES := lint simulator model-check
 TIMED_STAGES := test faults backups upgrade audit operations dashboard python redis etcd grpcurl platforms known-issues demo
-EXTENDED_STAGES := mutants model-check-mutants store-mutants install timing-known-issues
+EXTENDED_STAGES := further-seeds mutants model-check-mutants store-mutants install timing-known-issues
 
 .PHONY: all extended fetch flush setup-etcd
 .PHONY: $(SETUP_STAGES) $(BUILD_STAGES) $(COMPUTE_STAGES) $(TIMED_STAGES) $(EXTENDED_STAGES)
@@ -46,13 +46,16 @@ endif
 
 lint model-check: fetch
 lint: setup-lint
-simulator: build-simulator
+simulator further-seeds: build-simulator
 mutants model-check-mutants store-mutants: setup-mutants
 lint:
 	$(run_untimed) nice .ci/suites/$@
 # No stage waits for these, so they have the lowest priority.
 simulator model-check mutants model-check-mutants store-mutants:
 	$(run_untimed) nice -n 19 .ci/suites/$@
+# These continue the default family's seeds of `simulator`, which would take seven more minutes with them.
+further-seeds:
+	$(run_untimed) nice -n 19 target/simulation/epochkv-simulator --seeds 6000..20000 --threads $(CI_CPU_COUNT)
 
 # Timed stages. Each CPU set has at least twice the CPUs that its stages use on average.
 
