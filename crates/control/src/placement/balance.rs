@@ -188,6 +188,8 @@ impl Placement {
         let ranges = &self.copysets[copyset];
         let first = ranges.iter().find(|&&range| range != RangeId::CONFIGURATION)?;
         let hash = xxhash_rust::xxh3::xxh3_64(&(ranges.len() as u64).to_le_bytes());
-        ranges.range(RangeId(first.0 + hash % (ranges.last()?.0 - first.0 + 1))..).next().copied()
+        let start = RangeId(first.0 + hash % (ranges.last()?.0 - first.0 + 1));
+        let mut candidates = ranges.range(start..).chain(ranges.range(*first..start));
+        candidates.find(|range| !self.constraints.deferred_ranges.contains(range)).copied()
     }
 }

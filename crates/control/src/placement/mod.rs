@@ -16,6 +16,7 @@ use epochkv_consensus::{NodeId, RangeId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::quotas::Constraints;
 pub(crate) use self::quotas::Quota;
 use crate::{ClusterVersion, NodeInfo};
 
@@ -54,6 +55,9 @@ pub(crate) struct Placement {
     /// Derived from the nodes' reports at each entry.
     #[serde(skip)]
     quotas: BTreeMap<NodeId, Quota>,
+    /// Derived from the members and the moves at each entry, since cluster version 6.
+    #[serde(skip)]
+    constraints: Constraints,
 }
 
 impl Placement {
@@ -88,6 +92,16 @@ impl Placement {
             self.changed_ranges.extend(self.assignments.keys());
         }
         std::mem::take(&mut self.changed_ranges)
+    }
+
+    /// Makes balancing run again.
+    pub fn request_balancing(&mut self) {
+        self.is_balanced = false;
+    }
+
+    /// Returns whether the target of any range may have changed since [`Self::take_changed_ranges`].
+    pub fn has_changed_nodes(&self) -> bool {
+        self.has_changed_nodes
     }
 
     /// Returns whether `range` has a copyset.

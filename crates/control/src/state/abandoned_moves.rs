@@ -104,10 +104,22 @@ impl ConfigState {
         })
     }
 
-    /// Queues a verification for each idle range whose abandoned move delays a drain. Any planned change would exclude
-    /// the move, and this one alters neither the members nor the protocol.
+    /// Iterates over the ranges with an abandoned move to an unreachable node that no later move will exclude. After
+    /// reboots of their members, they would wait for that node, however long ago it has failed.
+    fn iter_ranges_with_unreachable_targets(&self) -> impl Iterator<Item = RangeId> {
+        let is_enabled = self.get_cluster_version() >= ClusterVersion::V6;
+        let targets =
+            self.iter_abandoned_targets().filter(|&(_, node)| !self.placement.is_reachable(node));
+        targets
+            .map(|(range, _)| range)
+            .filter(move |range| is_enabled && !self.move_targets.contains_key(range))
+    }
+
+    /// Queues a verification for each idle range whose abandoned move delays a drain, or has an unreachable target. Any planned change
+    /// would exclude the move, and this one alters neither the members nor the protocol.
     pub(super) fn queue_move_exclusions(&mut self) {
-        let ranges: Vec<_> = self.iter_leaving_targets().map(|(range, _)| range).collect();
+        let ranges = self.iter_leaving_targets().map(|(range, _)| range);
+        let ranges: Vec<_> = ranges.chain(self.iter_ranges_with_unreachable_targets()).collect();
         for range in ranges {
             if !self.planned.contains_key(&range) && !self.split_parents.contains_key(&range) {
                 self.queued.entry(range).or_default().needs_verification = true;

@@ -48,6 +48,21 @@ impl ConfigState {
         self.placement.set_quotas(quotas);
     }
 
+    /// Tells placement how many replicas each node will have after all moves. That is not stored either.
+    pub(super) fn update_constraints(&mut self) {
+        let counts = self.get_member_counts().iter().map(|(&node, &count)| (node, count as usize));
+        let mut counts = BTreeMap::from_iter(counts);
+        for (range, target) in &self.move_targets {
+            for (member, &node) in self.epochs[range].members.iter().zip(target) {
+                if member.node != node {
+                    *counts.entry(node).or_default() += 1;
+                    counts.entry(member.node).and_modify(|count| *count -= 1);
+                }
+            }
+        }
+        self.placement.set_constraints(counts, self.extension.refused_assignments.ranges.clone());
+    }
+
     fn compute_quotas(&self) -> BTreeMap<NodeId, Quota> {
         let is_active = |node| {
             self.directory.get_node(node).is_some_and(|entry| entry.state == NodeState::Active)

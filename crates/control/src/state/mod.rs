@@ -14,6 +14,7 @@ mod planner;
 mod queries;
 mod queue;
 mod records;
+mod refused_assignments;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ use self::history::History;
 use self::operator_commands::ExecutedCommands;
 use self::planner::RateLimiter;
 use self::queue::QueuedChanges;
+use self::refused_assignments::RefusedAssignments;
 use crate::encoded_parts::{encode_map, encode_whole};
 use crate::placement::Placement;
 use crate::{
@@ -115,6 +117,8 @@ struct ConfigExtension {
     last_untracked_change_id: u64,
     /// Since version 5. The last report of each node that has sent one.
     capacities: BTreeMap<NodeId, NodeCapacity>,
+    /// Since version 6.
+    refused_assignments: RefusedAssignments,
 }
 
 impl ConfigState {

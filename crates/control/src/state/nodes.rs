@@ -98,7 +98,7 @@ impl ConfigState {
         self.get_member_counts().get(&node).copied().unwrap_or(0)
     }
 
-    fn get_member_counts(&self) -> &BTreeMap<NodeId, u32> {
+    pub(super) fn get_member_counts(&self) -> &BTreeMap<NodeId, u32> {
         let members = self.epochs.values().flat_map(|epoch| &epoch.members);
         self.member_counts.get_or_build(|| count_occurrences(members.map(|member| member.node)))
     }

@@ -115,22 +115,32 @@ impl ConfigState {
 
     /// Plans a change for every idle range that has one waiting, until the rate limit is reached.
     pub(super) fn plan_changes(&mut self) {
+        let now_ms = self.limiter.now_ms;
+        self.move_retry_times_ms.retain(|_, retry_time_ms| *retry_time_ms > now_ms);
         self.update_quotas();
-        self.placement.enforce_quotas();
+        if self.get_cluster_version() >= ClusterVersion::V6 {
+            // A node that is reachable again can receive ranges.
+            if self.placement.has_changed_nodes() {
+                self.placement.request_balancing();
+            }
+            self.update_changed_move_targets();
+            self.expire_refused_assignments(now_ms);
+            self.update_constraints();
+            self.revert_refused_assignments(now_ms);
+        }
+        let epochs = &self.epochs;
+        self.placement.enforce_quotas(|range| epochs.get(&range).map(|e| get_member_nodes(e)));
         // Balancing would undo the division of the copysets among wide splits. Their records cause further entries.
         let may_balance = !self.placement.is_balanced() && self.count_wide_splits() <= 1;
         if may_balance {
             self.placement.balance_ranges(self.get_cluster_version());
         }
-        for range in self.placement.take_changed_ranges() {
-            self.update_move_target(range);
-        }
+        self.update_changed_move_targets();
         self.queue_move_exclusions();
-        let now_ms = self.limiter.now_ms;
-        self.move_retry_times_ms.retain(|_, retry_time_ms| *retry_time_ms > now_ms);
         // One call of `balance_ranges` may leave the placement unbalanced.
-        self.has_plannable_work =
-            (may_balance && !self.placement.is_balanced()) || !self.move_retry_times_ms.is_empty();
+        self.has_plannable_work = (may_balance && !self.placement.is_balanced())
+            || !self.move_retry_times_ms.is_empty()
+            || !self.extension.refused_assignments.ranges.is_empty();
         if self.queued.is_empty() && self.move_targets.is_empty() {
             return;
         }
@@ -150,6 +160,12 @@ impl ConfigState {
                 return;
             }
             self.plan_next_change(range, &mut learners);
+        }
+    }
+
+    fn update_changed_move_targets(&mut self) {
+        for range in self.placement.take_changed_ranges() {
+            self.update_move_target(range);
         }
     }
 
@@ -183,15 +199,19 @@ impl ConfigState {
         }
     }
 
-    /// Returns whether a move was approved. One that waits for a running move is planned when that is recorded.
-    fn plan_move(&mut self, range: RangeId, learners: &mut Learners) -> bool {
+    /// Returns the members of `range` after its most urgent replacements, unless it has none or waits for a retry.
+    pub(super) fn find_due_replacements(&self, range: RangeId) -> Option<Vec<NodeId>> {
         let target = self
             .move_targets
             .get(&range)
-            .filter(|_| !self.move_retry_times_ms.contains_key(&range));
-        let Some(target) = target else { return false };
+            .filter(|_| !self.move_retry_times_ms.contains_key(&range))?;
         let target = self.reassign_spare_to_lost_member(range, target);
-        let nodes = self.select_urgent_replacements(range, &target);
+        Some(self.select_urgent_replacements(range, &target))
+    }
+
+    /// Returns whether a move was approved. One that waits for a running move is planned when that is recorded.
+    fn plan_move(&mut self, range: RangeId, learners: &mut Learners) -> bool {
+        let Some(nodes) = self.find_due_replacements(range) else { return false };
         let nodes = self.select_move_after_refusal(range, &nodes).unwrap_or_else(|| {
             // No candidate is left, and those that have refused may have room by now.
             self.extension.refusing_nodes.remove(&range);
@@ -267,7 +287,11 @@ impl ConfigState {
     ///
     /// Targets that each have room for one replica could reserve it for different ranges, so that no move to both of them
     /// ends. A repair or a drain also accepts a node outside the range's copyset.
-    fn select_move_after_refusal(&self, range: RangeId, target: &[NodeId]) -> Option<Vec<NodeId>> {
+    pub(super) fn select_move_after_refusal(
+        &self,
+        range: RangeId,
+        target: &[NodeId],
+    ) -> Option<Vec<NodeId>> {
         let refusing_nodes = self.extension.refusing_nodes.get(&range)?;
         let mut nodes = get_member_nodes(&self.epochs[&range]);
         let members = &self.epochs[&range].members;

@@ -1,7 +1,7 @@
 //! Placement with the nodes' reports of their capacity.
 
-use epochkv_consensus::NodeId;
-use epochkv_control::{ConfigCommand, ConfigState, NodeCapacity, NodeState};
+use epochkv_consensus::{NodeId, RangeId};
+use epochkv_control::{Change, ConfigCommand, ConfigState, NodeCapacity, NodeState};
 
 use super::cluster::*;
 
@@ -101,4 +101,94 @@ fn split_after_a_report_does_not_exceed_a_quota() {
         cluster.execute_and_settle(make_split(2..80));
     }
     assert_eq!(cluster.moved_count, expected.moved_count);
+}
+
+/// Returns a cluster whose node 1 is unreachable, and has substitutes in its region of `region_size` nodes.
+fn create_cluster_with_substitutes(region_size: usize) -> Cluster {
+    let mut cluster = Cluster::new(&[region_size, 1, 1], 3, 24);
+    let report = ConfigCommand::ReportUnreachable { range: RangeId(1), node: NodeId(1) };
+    cluster.execute_and_settle(report);
+    assert_eq!(cluster.get_replica_count(1), 0);
+    cluster
+}
+
+#[test]
+fn full_substitute_gives_up_its_excess() {
+    let mut cluster = create_cluster_with_substitutes(3);
+    let limit_count = u64::from(cluster.get_replica_count(2)) - 1;
+    settle_with_limits(&mut cluster, |id| if id == 2 { limit_count } else { 1_000 });
+    assert_eq!(u64::from(cluster.get_replica_count(2)), limit_count * 85 / 100);
+    cluster.execute_and_settle(ConfigCommand::ReportStarted(make_node(1, 0)));
+    assert!(cluster.get_replica_count(1) >= 7, "{}", cluster.get_replica_count(1));
+}
+
+#[test]
+fn only_substitute_with_a_full_disk_gives_up_all_replicas_to_a_new_region() {
+    let mut cluster = create_cluster_with_substitutes(2);
+    cluster.execute_command(ConfigCommand::AddNode(make_node(5, 3))).unwrap();
+    cluster.finish_changes();
+    settle_with_limits(&mut cluster, |id| if id == 2 { 0 } else { 1_000 });
+    assert_eq!([1, 2].map(|id| cluster.get_replica_count(id)), [0, 0]);
+}
+
+/// Runs the changes for 300 entries. Each node refuses the ranges for which `is_refused` is true. Returns the count of
+/// unfinished changes after each entry.
+fn run_refused_moves(
+    cluster: &mut Cluster,
+    is_refused: impl Fn(NodeId, RangeId) -> bool,
+) -> Vec<u64> {
+    let run_entry = |_| {
+        let (mut commands, mut records) = (Vec::new(), Vec::new());
+        for (planned, epoch) in cluster.state.iter_planned_changes() {
+            let (range, change_id) = (planned.range, planned.id);
+            let nodes = if let Change::Move { nodes } = &planned.change { &nodes[..] } else { &[] };
+            let mut learners = nodes.iter().filter(|&&node| epoch.find_member(node).is_none());
+            match learners.find(|&&node| is_refused(node, range)) {
+                Some(&node) => {
+                    commands.push(ConfigCommand::AbandonRefusedMove { range, change_id, node })
+                }
+                None => records.extend(carry_out_change(planned, epoch)),
+            }
+        }
+        commands.push(ConfigCommand::RecordEpochs(records));
+        let mut decoded = ConfigState::decode(&cluster.state.encode()).unwrap();
+        cluster.execute_entry(&commands);
+        decoded.apply(&commands, cluster.wall_ms);
+        assert_eq!(decoded.compute_digest(), cluster.state.compute_digest());
+        cluster.get_summary().unfinished_change_count
+    };
+    (0..300).map(run_entry).collect()
+}
+
+/// The reports of nodes 1 and 4 that show no room arrive after the assignment of the excess of node 2.
+#[test]
+fn full_node_gives_up_other_ranges_if_the_first_targets_have_filled() {
+    let mut cluster = Cluster::new(&[4], 3, 60);
+    for limit_count in [100, 52] {
+        let limit_counts = (1..).zip([limit_count, 45, 200, limit_count]);
+        cluster.execute_entry(&Vec::from_iter(
+            limit_counts.map(|(id, limit)| create_report(id, 46, limit)),
+        ));
+    }
+    let counts = run_refused_moves(&mut cluster, |node, _| node != NodeId(3));
+    assert_eq!(counts[100..], [0; 200]);
+    assert!(cluster.get_replica_count(2) <= 38, "{}", cluster.get_replica_count(2));
+}
+
+#[test]
+fn balancing_moves_other_ranges_than_those_that_are_too_large_for_the_target() {
+    let mut cluster = Cluster::new(&[1; 3], 3, 40);
+    cluster.execute_command(ConfigCommand::AddNode(make_node(4, 0))).unwrap();
+    let counts = run_refused_moves(&mut cluster, |_, range| range.0 % 3 == 0);
+    assert_eq!(counts[200..], [0; 100]);
+    assert!(cluster.get_replica_count(4) >= 19, "{}", cluster.get_replica_count(4));
+}
+
+#[test]
+fn node_that_has_refused_every_range_gets_its_share_later() {
+    let mut cluster = Cluster::new(&[1; 3], 3, 40);
+    cluster.execute_command(ConfigCommand::AddNode(make_node(4, 0))).unwrap();
+    assert!(run_refused_moves(&mut cluster, |_, _| true).contains(&0));
+    cluster.finish_changes();
+    assert!(cluster.get_replica_count(4) >= 19, "{}", cluster.get_replica_count(4));
 }

@@ -344,3 +344,15 @@ fn spare_node_of_a_third_region_replaces_a_lost_member_whose_successor_is_unreac
     assert_eq!(count_unrepaired_ranges(true), 0, "declaring node 5 lost must repair every range");
     assert_eq!(count_unrepaired_ranges(false), 0, "the lost node 3 is still a member");
 }
+
+/// Ranges wait for the targets of abandoned moves after reboots of their members.
+#[test]
+fn abandoned_move_to_an_unreachable_node_is_excluded() {
+    let mut cluster = create_cluster_with_moves(ClusterVersion::LATEST);
+    abandon_changes(&mut cluster);
+    let report = ConfigCommand::ReportUnreachable { range: RangeId(1), node: NodeId(6) };
+    cluster.execute_and_settle(report);
+    for epoch in cluster.get_ranges() {
+        assert_eq!(cluster.state.list_move_targets(epoch.range), []);
+    }
+}
