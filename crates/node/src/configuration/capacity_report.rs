@@ -57,7 +57,11 @@ impl CapacityReporter {
         };
         // The report of an almost empty node moves nothing away, so it can share the entry of the node's start.
         let is_measured = now_us >= *self.measured_at_us.get_or_insert(now_us + REPORT_INTERVAL_US);
+        // A full disk must last for a window before the replicas leave, also if the node has started with it.
+        let is_provisional =
+            limit_bytes == 0 && capacity.replica_count > 0 && self.limit_filter.is_first_window();
         if !(is_measured || capacity.is_below_resolution())
+            || is_provisional
             || now_us < self.next_report_us
             || self.is_in_flight
             || self.reported.is_some_and(|reported| is_similar(&reported, &capacity))
@@ -97,6 +101,10 @@ struct LimitFilter {
 }
 
 impl LimitFilter {
+    fn is_first_window(&self) -> bool {
+        self.limit_bytes.is_none()
+    }
+
     /// Takes a measurement. The result changes only if all measurements of a window of `window_us` are on one side of it.
     /// In the first window it is their maximum, because a start has not yet freed the memory and the log of its recovery.
     fn record_limit(&mut self, measured_bytes: u64, window_us: u64, now_us: u64) -> u64 {

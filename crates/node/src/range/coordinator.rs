@@ -5,6 +5,7 @@ use epochkv_control::{ConfigCommand, Observation, PlannedChange};
 
 use super::Range;
 use super::horizon::HorizonState;
+use super::learner_failures::LearnerFailures;
 use super::planned_changes::LatestChange;
 use super::successors::Intent;
 use crate::context::NodeContext;
@@ -26,6 +27,7 @@ pub(crate) struct CoordinatorState {
     pub(super) latest_change: LatestChange,
     /// The moves that have timed out since the last one that was ready.
     pub(super) move_timeout_count: u32,
+    pub(super) learner_failures: LearnerFailures,
     pub(super) next_reminder_us: u64,
     next_split_us: u64,
     next_compaction_us: Option<u64>,

@@ -13,6 +13,7 @@ mod horizon;
 mod host;
 mod key_index;
 mod later_epochs;
+mod learner_failures;
 mod lifecycle;
 mod lost_replicas;
 mod membership;

@@ -32,7 +32,7 @@ enum Readiness {
     Ready,
     Waiting,
     Impossible,
-    /// This learner has been unreachable for so long that the planner should avoid it.
+    /// This learner has been unreachable, or has failed repeatedly, for so long that the planner should avoid it.
     Unreachable(NodeId),
     /// The learners have not caught up within the move's timeout.
     TimedOut,
@@ -176,9 +176,11 @@ impl Range {
         }
         report_lost_learners(&learners, context);
         report_unreachable_learners(epoch.range, &learners, context);
-        if let Some(&node) =
-            learners.iter().find(|&&node| has_outage(node, MIN_MOVE_TIMEOUT_US, context))
-        {
+        let failures = &mut self.data.volatile.coordination.learner_failures;
+        if let Some(&node) = learners.iter().find(|&&node| {
+            failures.detect_repeated_failure(node, MIN_MOVE_TIMEOUT_US, context)
+                || has_outage(node, MIN_MOVE_TIMEOUT_US, context)
+        }) {
             return Readiness::Unreachable(node);
         }
         if learners.iter().any(|&node| {
@@ -215,6 +217,7 @@ impl Range {
             return self.check_move_timeout(nodes, context);
         }
         self.data.volatile.coordination.move_timeout_count = 0;
+        self.data.volatile.coordination.learner_failures = Default::default();
         Readiness::Ready
     }
 

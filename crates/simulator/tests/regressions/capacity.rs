@@ -122,6 +122,40 @@ fn briefly_full_disk_moves_no_replica() {
 }
 
 #[test]
+fn start_with_a_briefly_full_disk_moves_no_replica() {
+    let script = [
+        inject_fault(7_000, &[1], NodeFault::Kill, 1_000),
+        report_full_disks(8_001, &[1], true),
+        report_full_disks(15_000, &[1], false),
+    ];
+    let report = run_passing_scenario(create_scenario(10, 40_000, &script));
+    assert_eq!(report.load_counters.get_count("node_evacuated"), 0);
+}
+
+#[test]
+fn node_that_starts_with_a_lastingly_full_disk_is_replaced() {
+    let script = [
+        inject_fault(7_000, &[1], NodeFault::Kill, 1_000),
+        report_full_disks(8_001, &[1], true),
+        report_full_disks(40_001, &[1], false),
+    ];
+    assert_node_1_is_replaced(&run_passing_scenario(create_scenario(10, 40_000, &script)));
+}
+
+/// A delete of a small value, like a resolve or the return of a hold's units, needs the reserve of every voter.
+#[test]
+fn member_with_an_exhausted_reserve_blocks_no_write() {
+    let script = [
+        create_script(4_000, Action::ReportFreeDiskSpace(NodeId(1), 0)),
+        report_full_disks(4_000, &[1], true),
+        check_puts(8_000, 1),
+        check_deletes(10_000),
+        report_full_disks(12_001, &[1], false),
+    ];
+    assert_passes(create_scenario(5, 12_000, &script));
+}
+
+#[test]
 fn range_keeps_its_full_members_if_the_others_are_no_majority() {
     for (full_nodes, voter_count) in [(&[1, 3][..], 3), (&[1, 3, 4], 5), (&[1, 2, 3, 4, 5], 5)] {
         let script = [
@@ -316,4 +350,19 @@ fn repair_whose_target_is_unreachable_gets_another_target() {
     let mut scenario = create_scenario(11, 107_000, &script);
     scenario.settings.replacement_timeout_ms = 300_000;
     assert_eq!(count_replicas(&run_passing_scenario(scenario).recorded_epochs, 1), 0);
+}
+
+/// As above, and node 6 restarts before it would find its copy stalled. A short downtime causes no suspicion.
+#[test]
+fn repair_whose_target_restarts_during_each_copy_gets_another_target() {
+    for down_ms in [10, 3_000] {
+        let restart_node = |time_ms| inject_fault(time_ms, &[6], NodeFault::Kill, down_ms);
+        let script = [
+            create_script(8_000, Action::StallBulkChannel(NodeId(6), 130_000_000)),
+            inject_fault(8_000, &[1], NodeFault::Kill, 130_000),
+            (30_000..135_000).step_by(8_000).flat_map(restart_node).collect(),
+        ];
+        let report = run_passing_scenario(create_scenario(11, 137_000, &script));
+        assert_eq!(count_replicas(&report.recorded_epochs, 1), 0, "down_ms {down_ms}");
+    }
 }
