@@ -117,19 +117,21 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A full node answered *expired* from a fingerprint, and the ID executed later](disk-and-memory/full-node-expiry-from-fingerprint.md) | Fixed |
 | B | [A member with a full disk fetched its missing replicas until it exited](disk-and-memory/full-member-fetches-until-exit.md) | Fixed |
 | B | [A member with a full disk never fetched a missing replica, so one reboot stalled the range](disk-and-memory/full-member-stalls-range.md) | Fixed |
+| B | [A member with a full disk stalled its range after a peer's reboot](disk-and-memory/left-out-member-stalls-after-reboot.md) | Partly fixed |
 | B | [A node exited when a write of its log found no space](disk-and-memory/log-write-without-space.md) | Fixed after 0.4.0 |
 | B | [A node that returns far behind exceeds its data limit](disk-and-memory/returning-node-exceeds-limit.md) | Open at 0.3.0 |
 | B | [A node with a full disk accepted moving replicas](disk-and-memory/moves-fill-full-disk.md) | Fixed |
 | B | [A repair or a drain waited for a full disk, although another node had room](disk-and-memory/full-disk-blocks-repair.md) | Fixed |
 | B | [Changes of a watched value's deadline exceeded the memory bound](disk-and-memory/watch-copies-value-per-deadline-change.md) | Fixed after 0.4.0 |
+| B | [Deletes freed no space on a full disk](disk-and-memory/deletes-leave-disk-full.md) | Fixed |
 | B | [Deletes on full disks stopped a majority](disk-and-memory/deletes-exhaust-full-disk.md) | Fixed after 0.4.0 |
-| B | [Reads of several keys filled the log of a full disk](disk-and-memory/reads-fill-log-of-full-disk.md) | Partly fixed |
+| B | [Reads of several keys filled the log of a full disk](disk-and-memory/reads-fill-log-of-full-disk.md) | Fixed |
 | B | [Retries of removed IDs exhausted a full node's reserve permanently](disk-and-memory/retries-exhausted-reserve.md) | Fixed |
 | B | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](disk-and-memory/snapshots-without-disk-space.md) | Partly fixed at 0.3.0 |
 | B | [Splits kept a second copy of all data on disk](disk-and-memory/splits-exhaust-disk.md) | Fixed |
 | B | [The log grew without bound while a snapshot could not be written](disk-and-memory/log-grows-while-snapshots-fail.md) | Fixed after 0.4.0 |
 | B | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](disk-and-memory/empty-deltas-on-full-disk.md) | Partly fixed after 0.4.0 |
-| C | [A bulk load makes a healthy cluster refuse reads of several keys](disk-and-memory/bulk-load-refuses-multi-key-reads.md) | Open |
+| C | [A bulk load makes a healthy cluster refuse reads of several keys](disk-and-memory/bulk-load-refuses-multi-key-reads.md) | Fixed |
 | C | [A full node refused the default add on an existing counter](disk-and-memory/full-node-refuses-counter-adds.md) | Fixed |
 | C | [The default `max_data_bytes` ignored `memory.high`](disk-and-memory/memory-high-ignored.md) | Fixed |
 
@@ -265,19 +267,24 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A dead member was not replaced beside a reachable spare node](placement/dead-draining-member-not-repaired.md) | Partly fixed at 0.3.0 |
 | B | [A drain counted an unusable replica as its margin](placement/drain-counts-unusable-holder.md) | Fixed |
 | B | [A move to a slow node never ended, and blocked its range's repair](placement/slow-target-blocks-repair.md) | Fixed |
+| B | [A node that substituted for a dead one gave up no replica when it filled](placement/full-substitute-keeps-replicas.md) | Fixed |
 | B | [A refused balancing move blocked a repair](placement/refused-move-blocks-repair.md) | Fixed |
+| B | [A repair returned for ever to a target that failed during each copy](placement/repair-retries-failing-target.md) | Fixed |
 | B | [A repaired replica became unusable through the move that removed it](placement/repaired-replica-quarantined-by-move.md) | Fixed |
 | B | [A waiting drain blocked the repair that it waited for](placement/waiting-drain-blocks-repair.md) | Fixed |
 | B | [Added nodes took no replica from a full node](placement/added-nodes-skip-a-node.md) | Partly fixed at 0.3.0 |
+| B | [After a power loss, ranges waited for the dead target of a move](placement/wait-for-dead-move-target.md) | Fixed |
 | B | [Below cluster version 4, the margin for balancing blocked a drain](placement/drain-blocked-in-mixed-cluster.md) | Fixed |
 | B | [Healthy ranges were unreachable without the configuration log](placement/routes-need-configuration-log.md) | Fixed |
 | B | [Moves overfilled a node that was catching up](placement/moves-fill-node-that-catches-up.md) | Fixed after 0.4.0 |
+| B | [Placement repeated refused moves for ever, and chose no other range](placement/refused-moves-keep-node-full.md) | Fixed |
 | B | [The guards of `remove`, `declare-lost` and `can-stop` took doubt for safety](placement/membership-guards.md) | Fixed |
 | B | [The move timeout discarded a nearly complete repair](placement/move-timeout-discards-repair.md) | Partly fixed at 0.3.0 |
 | B | [The repair of a version 1 horizon came too late](placement/version-1-repair-delayed.md) | Fixed |
 | B | [`cluster add` admitted a node below the cluster version](placement/add-below-cluster-version.md) | Partly fixed at 0.3.0 |
 | C | [A blocked drain named no cause if the absent member was draining too](placement/blocked-drain-without-cause.md) | Fixed |
 | C | [A drain waited indefinitely for a slow member](placement/drain-waits-for-slow-member.md) | Fixed |
+| C | [A node that started with a full disk gave up its replicas at once](placement/start-with-full-disk-evacuates.md) | Fixed |
 | C | [`can-stop` permitted stopping the target of a move](placement/can-stop-ignored-move-target.md) | Fixed |
 
 ## policy

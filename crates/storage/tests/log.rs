@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use epochkv_storage::{
-    Caching, FileHandle, FileSystem, Log, MemoryFileSystem, OsFileSystem, StorageError, SyncDelay,
-    read_log, set_aside_log,
+    Caching, FileHandle, FileSystem, Log, MemoryFileSystem, OsFileSystem, SpareSpace, StorageError,
+    SyncDelay, read_log, set_aside_log,
 };
 use fastrand::Rng;
 
@@ -341,6 +341,22 @@ fn truncation_bounds_disk_use_and_keeps_a_full_disk_writable() {
         log.truncate_before(position.saturating_sub(50));
     }
     assert!(disk.get_used_size() < 100_000, "used_size {}", disk.get_used_size());
+}
+
+#[test]
+fn log_of_a_full_disk_releases_the_files_of_a_burst() {
+    const SPARE_BYTES: u64 = 20_000;
+    let disk = MemoryFileSystem::new();
+    let (mut log, ..) = recover_log(&disk).unwrap();
+    log.set_spare_space(SpareSpace { size: SPARE_BYTES, is_urgent: true });
+    for position in 1..=3_001 {
+        if position == 3_001 {
+            log.truncate_before(position);
+        }
+        log.append(position, &[7; 200]).unwrap();
+        log.sync().unwrap();
+    }
+    assert!(disk.get_used_size() < 4 * SPARE_BYTES, "used_size {}", disk.get_used_size());
 }
 
 #[test]

@@ -6,10 +6,15 @@ Found by an independent test of [the fix for reads that fill the log](reads-fill
 
 **Cause.** A read part is refused at the same backlog as a write, and the writers keep the log there.
 
-**Fix.** Not tried. A lead: give read parts a higher threshold, within the slack of the log's bound.
+**Fix.** From cluster version 6, read parts are refused only at the backlog `Critical`, which is half of the buffer budget higher. That is four write windows, so the writes in flight do not reach it.
+A full disk has no such margin. Below version 6 a peer cannot report it, so the earlier rule stays.
+
+**Test.** `reads_of_several_keys_succeed_while_a_backlog_limits_the_writes` (`crates/node/tests/durability/log_bound.rs`).
+
+**Cost.** Reads that outpace the checkpoints can take the log that much further: 128 MiB by default.
 
 ## Record
 
 - Class: C
-- State: Open
-- Test: None yet
+- State: Fixed
+- Test: `reads_of_several_keys_succeed_while_a_backlog_limits_the_writes`

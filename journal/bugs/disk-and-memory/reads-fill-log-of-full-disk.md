@@ -13,13 +13,14 @@ The log thus needs 8 MiB, so request records are now accepted down to that free 
 
 **Cost.** With under 256 MiB free, checkpoints are more frequent. Reads of several keys can be refused as `OVERLOADED`.
 
-**What remains.** While a full disk has no room for a snapshot file, nothing is refused for the log's size, because only deletes can make that file fit. The log can then take the rest, and [waits](log-write-without-space.md).
-An independent test of this fix, by a model, reached that with 100 MB of values and 40 MiB free: 47 to 172 `MGET`s stalled a majority, where 0.4.0 exits. Read parts should be refused in that state too, which needs a second backlog flag between the nodes. It has no expected failure yet.
+**A second path.** While a full disk has no room for a snapshot file, nothing was refused for the log's size, because only deletes can make that file fit.
+An independent test of this fix, by a model, reached that with 100 MB of values and 40 MiB free: 47 to 172 `MGET`s stalled a majority, where 0.4.0 exits.
+From cluster version 6, such a node reports the backlog `AwaitingDeletes`, which refuses reads of several keys and admits deletes. Deletes can still take the rest, and the log then [waits](log-write-without-space.md).
 
-**Tests.** `checkpoints_keep_the_reads_in_the_log_within_the_free_space` and `reads_of_several_keys_are_refused_while_the_checkpoint_of_a_full_disk_is_behind`.
+**Tests.** `checkpoints_keep_the_reads_in_the_log_within_the_free_space`, `reads_of_several_keys_are_refused_while_the_checkpoint_of_a_full_disk_is_behind` and `reads_of_several_keys_are_refused_while_a_full_disk_has_no_room_for_a_snapshot`.
 
 ## Record
 
 - Class: B
-- State: Partly fixed
+- State: Fixed
 - Test: `checkpoints_keep_the_reads_in_the_log_within_the_free_space`

@@ -168,7 +168,12 @@ impl Checkpointer {
             .saturating_sub(context.durations.estimate_record_bytes());
         let excess_bytes = self.obsolete.get_excess_bytes();
         if self.checkpoint.is_none()
-            && self.trigger.take_due_checkpoint(log_bytes, excess_bytes, context.get_own_id())
+            && self.trigger.take_due_checkpoint(
+                log_bytes,
+                excess_bytes,
+                context.get_own_id(),
+                now_us,
+            )
         {
             self.replaced_bytes = 0;
             for (id, file) in self.obsolete.take_excess_files() {
@@ -235,18 +240,31 @@ impl Checkpointer {
         let (log_bytes, max_log_bytes) =
             (context.log.get_retained_bytes(), get_log_limit_bytes(context));
         let is_limited_by_disk = max_log_bytes < context.get_settings().max_log_bytes;
-        // A full disk refuses growth anyway, and only deletes can make the file fit that it has rejected.
         let is_disk_full = context.get_capacity().is_disk_full();
-        let backlog = (self.checkpoint.as_ref())
-            .filter(|checkpoint| !(checkpoint.has_failed_write && is_disk_full))
-            .map(|checkpoint| {
-                checkpoint.progress.compute_backlog(log_bytes, max_log_bytes, is_limited_by_disk)
-            })
-            .unwrap_or_default();
-        if backlog == LogBacklog::Excessive && context.log_backlogs.get_own_backlog() != backlog {
+        // The writes in flight take the log of a bulk load beyond the size at which further ones are refused.
+        let read_margin_bytes = match is_disk_full {
+            true => 0,
+            false => context.get_settings().get_buffer_budget_bytes() as u64 / 2,
+        };
+        let (version, now_us) = (context.get_cluster_version(), context.get_time_us());
+        let backlog = self.checkpoint.as_ref().map_or(LogBacklog::Normal, |checkpoint| {
+            let backlog = checkpoint.progress.compute_backlog(
+                log_bytes,
+                max_log_bytes,
+                is_limited_by_disk,
+                read_margin_bytes,
+            );
+            // A full disk refuses growth anyway, and only deletes can make the file fit that it has rejected.
+            match checkpoint.has_failed_write && is_disk_full {
+                true if backlog.refuses_writes() => LogBacklog::AwaitingDeletes,
+                true => LogBacklog::Normal,
+                false => backlog,
+            }
+        });
+        let backlog = backlog.convert_to_version(version);
+        if backlog.refuses_writes() && !context.log_backlogs.get_own_backlog().refuses_writes() {
             context.count_event("log_backlog_limits_writes");
         }
-        let (version, now_us) = (context.get_cluster_version(), context.get_time_us());
         context.log_backlogs.set_own_backlog(backlog, version, &mut context.links, now_us);
     }
 
@@ -301,7 +319,7 @@ impl Checkpointer {
             LogBacklog::Normal => ((total_bytes as f64 / max_duration_s) as u64)
                 .max(self.snapshot_bytes_per_s)
                 .max(MIN_SNAPSHOT_BYTES_PER_S),
-            LogBacklog::Growing | LogBacklog::Excessive => u64::MAX,
+            _ => u64::MAX,
         };
         let header = create_header(context.log.get_last_position(), context);
         self.submit_job(JobKind::Write { header, files, bytes_per_s }, context);

@@ -5,6 +5,9 @@ use epochkv_kv::MemoryUse;
 
 /// A smaller log is not worth a checkpoint, however little data the node holds.
 pub(super) const MIN_LIMIT_BYTES: u64 = 32 << 20;
+/// On a full disk, deletes that free less than the log's limit cause a checkpoint at this interval, from this size on.
+const RECLAIM_INTERVAL_US: u64 = 10_000_000;
+const MIN_RECLAIMED_BYTES: u64 = 256 << 10;
 
 /// Compares what a checkpoint would free with a limit that follows the data.
 #[derive(Debug, Default)]
@@ -15,6 +18,7 @@ pub(super) struct CheckpointTrigger {
     peak_stored_bytes: u64,
     is_disk_full: bool,
     is_requested: bool,
+    next_reclaim_us: u64,
 }
 
 impl CheckpointTrigger {
@@ -43,11 +47,21 @@ impl CheckpointTrigger {
 
     /// Returns whether `node`, whose log has `log_bytes`, must start a checkpoint now. The obsolete bytes of
     /// its snapshot files exceed their limit by `excess_bytes`, which is normal up to the increments of one checkpoint.
-    pub fn take_due_checkpoint(&mut self, log_bytes: u64, excess_bytes: u64, node: NodeId) -> bool {
+    pub fn take_due_checkpoint(
+        &mut self,
+        log_bytes: u64,
+        excess_bytes: u64,
+        node: NodeId,
+        now_us: u64,
+    ) -> bool {
         let deleted_bytes = (self.peak_stored_bytes - self.stored_bytes).max(excess_bytes / 4);
         let is_due = std::mem::take(&mut self.is_requested)
-            || log_bytes.max(deleted_bytes) > self.get_limit_bytes(node);
+            || log_bytes.max(deleted_bytes) > self.get_limit_bytes(node)
+            || (self.is_disk_full
+                && deleted_bytes >= MIN_RECLAIMED_BYTES
+                && now_us >= self.next_reclaim_us);
         if is_due {
+            self.next_reclaim_us = now_us + RECLAIM_INTERVAL_US;
             self.peak_stored_bytes = self.stored_bytes;
         }
         is_due

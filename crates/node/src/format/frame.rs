@@ -517,8 +517,37 @@ pub(crate) enum LogBacklog {
     Normal,
     /// Donors start no further snapshot for the sender.
     Growing,
-    /// The ranges in which the sender votes also admit no write.
+    /// The ranges in which the sender votes also admit no write, and below cluster version 6 no read of several keys.
     Excessive,
+    /// Since cluster version 6. They admit no read of several keys either.
+    Critical,
+    /// Since cluster version 6. The sender's full disk has rejected a snapshot file. Its ranges admit no read of several
+    /// keys, and still admit the deletes that can make the file fit.
+    AwaitingDeletes,
+}
+
+impl LogBacklog {
+    pub fn refuses_writes(self) -> bool {
+        matches!(self, Self::Excessive | Self::Critical)
+    }
+
+    pub fn refuses_read_parts(self, version: ClusterVersion) -> bool {
+        matches!(self, Self::Critical | Self::AwaitingDeletes)
+            || (self == Self::Excessive && version < ClusterVersion::V6)
+    }
+
+    pub fn admits_snapshots(self) -> bool {
+        matches!(self, Self::Normal | Self::AwaitingDeletes)
+    }
+
+    /// Returns the backlog that stands for this one at `version`.
+    pub fn convert_to_version(self, version: ClusterVersion) -> Self {
+        match self {
+            Self::Critical if version < ClusterVersion::V6 => Self::Excessive,
+            Self::AwaitingDeletes if version < ClusterVersion::V6 => Self::Normal,
+            _ => self,
+        }
+    }
 }
 
 /// Since cluster version 5. Lets a sealer find a move of its range that every member has forgotten.

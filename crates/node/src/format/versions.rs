@@ -99,6 +99,9 @@ impl<M: VersionedContent> VersionedContent for PeerMessage<M> {
             // Its messages are encoded. Their parts have the flag of the part checksum only from version 6 on.
             Self::Transactions(_) => ClusterVersion::V5,
             Self::MoveCheck(..) | Self::Durations(_) => ClusterVersion::V5,
+            Self::LogBacklog(super::LogBacklog::Critical | super::LogBacklog::AwaitingDeletes) => {
+                ClusterVersion::V6
+            }
             Self::LogBacklog(_) => ClusterVersion::V5,
             Self::Watch(message) => message.content.get_min_version(),
             Self::RejectFirstUse { .. } | Self::LostNodes(_) | Self::ExemptRecords => {

@@ -24,7 +24,7 @@ const MAX_RESERVE_SHARE_BYTES: u64 = 64 << 10;
 /// The share of a replica whose range has waiting requests. It covers a delta without records.
 const URGENT_SHARE_BYTES: u64 = 1 << 10;
 /// The disk space that such a catch-up takes until the next checkpoint, with the switch that names the node again.
-const CATCH_UP_COST_BYTES: u64 = 4 << 10;
+pub(crate) const CATCH_UP_COST_BYTES: u64 = 4 << 10;
 /// On a full disk, the records may grow by the free space divided by this. Each is in the log, in a snapshot file, and in
 /// the file that replaces that.
 const FREE_BYTES_PER_RECORD_BYTE: u64 = 4;
@@ -167,6 +167,12 @@ impl Capacity {
     /// Returns the size of the further images for which a full disk has room, in the log and in their snapshots.
     pub fn get_image_limit_bytes(&self) -> u64 {
         self.get_unreserved_disk_bytes().saturating_sub(LOG_RESERVE_BYTES) / 2
+    }
+
+    /// Like [`Self::get_image_limit_bytes`], for an image that ends a stall or frees space. It leaves only what the log needs at
+    /// its lowest limit.
+    pub fn get_essential_image_limit_bytes(&self) -> u64 {
+        self.get_unreserved_disk_bytes().saturating_sub(MIN_FREE_BYTES_FOR_RECORDS) / 2
     }
 
     /// Returns the size of an image that each of `replica_count` replicas may log beyond that limit, so that one which

@@ -34,12 +34,14 @@ pub(crate) struct CheckpointProgress {
 }
 
 impl CheckpointProgress {
-    /// If `max_log_bytes` `is_limited_by_disk`, the tolerance of [`MIN_BACKLOG_BYTES`] does not exceed it.
+    /// If `max_log_bytes` `is_limited_by_disk`, the tolerance of [`MIN_BACKLOG_BYTES`] does not exceed it. The backlog is
+    /// [`LogBacklog::Critical`] from `read_margin_bytes` above [`LogBacklog::Excessive`].
     pub fn compute_backlog(
         self,
         log_bytes: u64,
         max_log_bytes: u64,
         is_limited_by_disk: bool,
+        read_margin_bytes: u64,
     ) -> LogBacklog {
         let Self { start_log_bytes, written_file_count, pending_file_count } = self;
         let progress_percent = PROGRESS_PERCENT * written_file_count
@@ -50,7 +52,10 @@ impl CheckpointProgress {
         let tolerance_bytes =
             MIN_BACKLOG_BYTES.min(if is_limited_by_disk { max_log_bytes } else { u64::MAX });
         let counted_bytes = log_bytes.saturating_sub(offset_bytes + tolerance_bytes);
-        if counted_bytes > compute_bytes(EXCESSIVE_PERCENT + progress_percent) {
+        let excessive_bytes = compute_bytes(EXCESSIVE_PERCENT + progress_percent);
+        if counted_bytes > excessive_bytes.saturating_add(read_margin_bytes) {
+            LogBacklog::Critical
+        } else if counted_bytes > excessive_bytes {
             LogBacklog::Excessive
         } else if counted_bytes > compute_bytes(GROWING_PERCENT + progress_percent) {
             LogBacklog::Growing
@@ -78,17 +83,22 @@ impl LogBacklogs {
         self.peers.get(&node).map_or(LogBacklog::Normal, |&(backlog, _)| backlog)
     }
 
-    /// Returns whether a node for which `is_voter` holds needs the writes to wait.
+    /// Returns whether a node for which `is_voter` holds has a backlog that `is_refusing`.
     #[inline]
-    pub fn has_excessive_voter(&self, own_id: NodeId, is_voter: impl Fn(NodeId) -> bool) -> bool {
+    pub fn has_refusing_voter(
+        &self,
+        own_id: NodeId,
+        is_refusing: impl Fn(LogBacklog) -> bool,
+        is_voter: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let peers = self.peers.iter().map(|(&node, &(backlog, _))| (node, backlog));
         (peers.chain([(own_id, self.own)]))
-            .any(|(node, backlog)| backlog == LogBacklog::Excessive && is_voter(node))
+            .any(|(node, backlog)| is_refusing(backlog) && is_voter(node))
     }
 
     /// Returns whether this node limits the writes although its peers keep up. That counts like a slow sync.
     pub fn is_only_excessive_node(&self, now_us: u64) -> bool {
-        self.own == LogBacklog::Excessive && now_us >= self.shared_until_us
+        self.own.refuses_writes() && now_us >= self.shared_until_us
     }
 
     /// A checkpoint waits for a snapshot that is arriving, so its backlog then shows the donor's rate and not this disk's.

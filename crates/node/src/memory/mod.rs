@@ -19,7 +19,7 @@ mod reservations;
 mod response_budget;
 mod write_budget;
 
-pub(crate) use self::capacity::{Capacity, Fullness};
+pub(crate) use self::capacity::{CATCH_UP_COST_BYTES, Capacity, Fullness};
 pub(crate) use self::log_backlog::{CheckpointProgress, LogBacklogs};
 pub(crate) use self::part_requirements::PartRequirements;
 pub(crate) use self::reservations::{estimate_part_reservation, estimate_reservation};

@@ -10,7 +10,7 @@ use super::coordinator::restart_timer;
 use super::full_members::excludes_full_members;
 use super::successors::Intent;
 use crate::context::NodeContext;
-use crate::format::Transition;
+use crate::format::{LogBacklog, Transition};
 use crate::memory::Fullness;
 
 /// The shortest time between two purges of a range, in intervals of the horizon.
@@ -39,7 +39,21 @@ impl Range {
 
     /// Returns whether a further write could take the write-ahead log of a voter beyond its bound.
     pub fn has_voter_with_log_backlog(&self, context: &NodeContext) -> bool {
-        context.log_backlogs.has_excessive_voter(context.get_own_id(), |node| {
+        self.has_refusing_voter(LogBacklog::refuses_writes, context)
+    }
+
+    /// Like [`Self::has_voter_with_log_backlog`], for a read part, which is logged too.
+    pub fn has_voter_without_log_space_for_reads(&self, context: &NodeContext) -> bool {
+        let version = context.get_cluster_version();
+        self.has_refusing_voter(|backlog| backlog.refuses_read_parts(version), context)
+    }
+
+    fn has_refusing_voter(
+        &self,
+        is_refusing: impl Fn(LogBacklog) -> bool,
+        context: &NodeContext,
+    ) -> bool {
+        context.log_backlogs.has_refusing_voter(context.get_own_id(), is_refusing, |node| {
             self.data.find_member(node).is_some_and(|index| self.data.named_members.contains(index))
         })
     }

@@ -4,7 +4,7 @@ use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
 
 use super::donor_channels::DonorChannels;
 use super::donor_queues::DonorQueues;
-use super::incoming_stream::{IncomingStream, has_image_space};
+use super::incoming_stream::{DiskAllowance, IncomingStream, has_image_space};
 use crate::context::NodeContext;
 use crate::format::{HeldState, PeerMessage};
 use crate::range::{
@@ -191,20 +191,29 @@ impl CatchUp {
         self.next_probe_us = now_us + PROBE_INTERVAL_US;
     }
 
-    /// Returns the size that counts in addition to the image on a full disk. A missing replica that its range can do
-    /// without leaves space for the files that a checkpoint replaces, for remnants, and for the images of other ranges.
-    pub fn compute_margin_bytes(&self, ranges: &RangeTable, context: &NodeContext) -> u64 {
-        let is_optional = context.lacks_disk_space(self.epoch.range)
-            && ranges.find(self.epoch.range).is_none()
-            && has_majority_of_peers(&self.epoch, context);
-        if is_optional { context.get_settings().max_range_bytes } else { 0 }
+    pub fn select_disk_allowance(
+        &self,
+        ranges: &RangeTable,
+        context: &NodeContext,
+    ) -> DiskAllowance {
+        let id = self.epoch.range;
+        if !context.lacks_disk_space(id) {
+            return DiskAllowance::Normal;
+        }
+        match (ranges.find(id), has_majority_of_peers(&self.epoch, context)) {
+            (None, true) => DiskAllowance::Optional,
+            (Some(_), false) => DiskAllowance::Essential,
+            (Some(_), true) if self.max_range_bytes.is_some() => DiskAllowance::Essential,
+            _ => DiskAllowance::Normal,
+        }
     }
 
     /// Returns whether the disk has no room for the image, at its last known size.
     pub fn lacks_image_space(&self, ranges: &RangeTable, context: &NodeContext) -> bool {
         let id = self.epoch.range;
-        let required_bytes = self.min_image_bytes + self.compute_margin_bytes(ranges, context);
-        context.lacks_disk_space(id) && !has_image_space(id, ranges, 0, required_bytes, context)
+        let allowance = self.select_disk_allowance(ranges, context);
+        context.lacks_disk_space(id)
+            && !has_image_space(id, ranges, 0, self.min_image_bytes, allowance, context)
     }
 
     /// Asks the next donor for a stream with the ID `stream`, if an attempt is due. Returns the donor. An image without
@@ -228,8 +237,9 @@ impl CatchUp {
         if self.lacks_image_space(ranges, context) {
             context.count_event("copy_awaits_disk_space");
             let is_probe_due = may_probe && context.get_time_us() >= self.next_probe_us;
-            let min_bytes = 1 + self.compute_margin_bytes(ranges, context);
-            if !is_probe_due || !has_image_space(self.epoch.range, ranges, 0, min_bytes, context) {
+            let allowance = self.select_disk_allowance(ranges, context);
+            if !is_probe_due || !has_image_space(self.epoch.range, ranges, 0, 1, allowance, context)
+            {
                 return None;
             }
         }

@@ -9,7 +9,7 @@ use super::transfer_rate::TransferRate;
 use crate::Channel;
 use crate::background_budget::scale_by_delay;
 use crate::context::NodeContext;
-use crate::format::{HeldState, LogBacklog, PeerMessage, SnapshotPart, SnapshotParts, StreamItem};
+use crate::format::{HeldState, PeerMessage, SnapshotPart, SnapshotParts, StreamItem};
 use crate::network::{AwaitedSync, SNAPSHOT_WINDOW_BYTES};
 use crate::range::durations::MeasurementExport;
 use crate::range::{OutgoingStream, Range, RangeTable, SnapshotTarget, send_item};
@@ -213,7 +213,7 @@ impl Donor {
             };
             // The follower's checkpoint cannot end before a snapshot that has started.
             let has_log_space = |node, queue: &SnapshotQueue| {
-                context.log_backlogs.get_peer_backlog(node) == LogBacklog::Normal
+                context.log_backlogs.get_peer_backlog(node).admits_snapshots()
                     || queue.snapshots.values().next().is_some_and(|first| first.parts.is_some())
             };
             let ready = (self.queues.iter_mut())

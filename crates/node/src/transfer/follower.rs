@@ -10,11 +10,14 @@ use super::copy_progress::CopyProgress;
 use super::donor::MIN_PART_COST_BYTES;
 use super::donor_channels::DonorChannels;
 use super::donor_queues::DonorQueues;
-use super::incoming_stream::{IncomingStream, StreamEnd, StreamEvent, compute_part_bytes};
+use super::incoming_stream::{
+    DiskAllowance, IncomingStream, StreamEnd, StreamEvent, compute_part_bytes,
+};
 use super::move_budget::{MoveBudget, Offer};
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::StreamItem;
+use crate::memory::CATCH_UP_COST_BYTES;
 use crate::range::{Range, RangeTable, may_need_replacement};
 
 /// The most snapshots that are requested and not installed, besides those of urgent ranges.
@@ -161,7 +164,8 @@ impl CatchUps {
     }
 
     /// Takes the size that the range of `epoch` has at `coordinator`. This node is a full member, which follows only while
-    /// that frees space. A full disk must also log what it receives, so there the range must have shrunk by a sixteenth.
+    /// that frees space. A full disk must also log what it receives, so there the range must have shrunk by more than
+    /// a catch-up takes.
     pub fn record_range_size(
         &mut self,
         epoch: &Epoch,
@@ -171,9 +175,12 @@ impl CatchUps {
         context: &NodeContext,
     ) {
         let max_range_bytes = ranges.find(epoch.range).and_then(|range| {
-            let own_bytes = range.data.durable.state.get_memory_use().stored_bytes;
+            let memory = range.data.durable.state.get_memory_use();
+            let own_bytes = memory.stored_bytes;
             if context.lacks_disk_space(epoch.range) {
-                return Some(own_bytes - own_bytes.div_ceil(16));
+                // Request records come and go, and each of their minima would cause a copy.
+                let margin_bytes = memory.record_bytes + CATCH_UP_COST_BYTES;
+                return Some(own_bytes - own_bytes.div_ceil(16).min(margin_bytes));
             }
             // A follower that keeps up has the size of the range, also while that grows. So the first limit stays.
             let first_limit_bytes =
@@ -311,8 +318,9 @@ impl CatchUps {
         let lacks_memory =
             part_bytes.is_some_and(|size| !self.has_image_memory(id, size, ranges, context));
         let catch_up = self.by_range.get_mut(&id);
-        let margin_bytes =
-            catch_up.as_ref().map_or(0, |catch_up| catch_up.compute_margin_bytes(ranges, context));
+        let allowance = (catch_up.as_ref()).map_or(DiskAllowance::Normal, |catch_up| {
+            catch_up.select_disk_allowance(ranges, context)
+        });
         let stream = (catch_up.and_then(|catch_up| catch_up.stream.as_mut()))
             .filter(|stream| (stream.donor, stream.id, stream.reset_count) == current);
         // The first item answers the request, like a probe.
@@ -335,7 +343,7 @@ impl CatchUps {
             context.log_backlogs.record_snapshot_part(now_us);
         }
         let is_rebuild = lacks_state(id, ranges);
-        match stream.apply_item(id, item, margin_bytes, ranges, context) {
+        match stream.apply_item(id, item, allowance, ranges, context) {
             Ok(event) => {
                 if part_bytes.is_none() {
                     self.by_range.get_mut(&id)?.progressed_at_us = now_us;

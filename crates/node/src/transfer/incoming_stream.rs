@@ -17,6 +17,18 @@ use crate::state_machine::StateMachine;
 /// A donor whose stream leaves the follower behind for this long is replaced.
 const STALL_TIMEOUT_US: u64 = 3_000_000;
 
+/// How much of a full disk an image may take.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum DiskAllowance {
+    /// A missing replica that its range can do without leaves space for the files that a checkpoint replaces, for remnants,
+    /// and for the images of other ranges.
+    Optional,
+    /// It leaves the reserve of the log.
+    Normal,
+    /// It shrinks a replica, or updates one without which the range has no majority. It may use most of that reserve.
+    Essential,
+}
+
 /// What the node must do after an item of a stream.
 #[derive(Debug)]
 pub(crate) enum StreamEvent {
@@ -149,12 +161,12 @@ impl IncomingStream {
             || channels.is_stuck(self.donor, self.requested_at_us, context)
     }
 
-    /// Applies `item` to the replica of range `id`. On a full disk, `margin_bytes` count in addition to its image.
+    /// Applies `item` to the replica of range `id`. On a full disk, `allowance` limits its image.
     pub fn apply_item(
         &mut self,
         id: RangeId,
         item: StreamItem,
-        margin_bytes: u64,
+        allowance: DiskAllowance,
         ranges: &mut RangeTable,
         context: &mut NodeContext,
     ) -> Result<Option<StreamEvent>, StreamEnd> {
@@ -164,7 +176,7 @@ impl IncomingStream {
             }
             if let StreamItem::Snapshot(part) = &item {
                 *image_bytes += compute_part_bytes(part);
-                if has_image_space(id, ranges, 0, *image_bytes + margin_bytes, context) {
+                if has_image_space(id, ranges, 0, *image_bytes, allowance, context) {
                     return Ok(None);
                 }
             }
@@ -180,7 +192,7 @@ impl IncomingStream {
                 self.image_bytes += compute_part_bytes(&part);
                 match &mut self.phase {
                     Phase::Buffering(parts) => parts.push(part),
-                    _ => self.add_snapshot_part(id, part, margin_bytes, ranges, context)?,
+                    _ => self.add_snapshot_part(id, part, allowance, ranges, context)?,
                 }
                 Ok(None)
             }
@@ -189,7 +201,7 @@ impl IncomingStream {
                     let parts = std::mem::take(parts);
                     self.phase = Phase::Requested;
                     for part in parts {
-                        self.add_snapshot_part(id, part, margin_bytes, ranges, context)?;
+                        self.add_snapshot_part(id, part, allowance, ranges, context)?;
                     }
                 }
                 self.finish_snapshot(id, ranges, context).map(Some)
@@ -221,7 +233,7 @@ impl IncomingStream {
         &mut self,
         id: RangeId,
         mut part: SnapshotPart,
-        margin_bytes: u64,
+        allowance: DiskAllowance,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Result<(), StreamEnd> {
@@ -230,7 +242,7 @@ impl IncomingStream {
             header.is_delta &= !ranges.find(id).is_some_and(|range| range.data.is_quarantined);
         }
         if context.lacks_disk_space(id) {
-            self.reserve_disk_space(id, &part, margin_bytes, ranges, context)?;
+            self.reserve_disk_space(id, &part, allowance, ranges, context)?;
         }
         let mut base = None;
         let (position, logged_part) = (context.log.get_next_position(), part.clone());
@@ -256,12 +268,12 @@ impl IncomingStream {
         &mut self,
         id: RangeId,
         part: &SnapshotPart,
-        margin_bytes: u64,
+        allowance: DiskAllowance,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Result<(), StreamEnd> {
         let part_bytes = compute_part_bytes(part);
-        if !has_image_space(id, ranges, self.reserved_bytes, part_bytes + margin_bytes, context) {
+        if !has_image_space(id, ranges, self.reserved_bytes, part_bytes, allowance, context) {
             return Err(StreamEnd::DiskFull { min_image_bytes: self.reserved_bytes + part_bytes });
         }
         context.reserve_image_space(part_bytes);
@@ -340,6 +352,7 @@ pub(super) fn has_image_space(
     ranges: &RangeTable,
     logged_bytes: u64,
     further_bytes: u64,
+    allowance: DiskAllowance,
     context: &NodeContext,
 ) -> bool {
     let (range, capacity) = (ranges.find(id), context.get_capacity());
@@ -348,8 +361,15 @@ pub(super) fn has_image_space(
     // The replica's next snapshot file also has its present data, and is written beside the previous file.
     let stored_bytes =
         range.map_or(0, |range| range.data.durable.state.get_memory_use().stored_bytes);
+    let limit_bytes = match allowance {
+        DiskAllowance::Optional => {
+            capacity.get_image_limit_bytes().saturating_sub(context.get_settings().max_range_bytes)
+        }
+        DiskAllowance::Normal => capacity.get_image_limit_bytes(),
+        DiskAllowance::Essential => capacity.get_essential_image_limit_bytes(),
+    };
     range.is_some() && logged_bytes + further_bytes <= share_bytes
-        || further_bytes + stored_bytes / 2 <= capacity.get_image_limit_bytes()
+        || further_bytes + stored_bytes / 2 <= limit_bytes
 }
 
 /// Returns whether `range` may hold the last copy of a write that `snapshot` lacks. A write is acknowledged before every

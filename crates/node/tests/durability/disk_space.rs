@@ -102,13 +102,22 @@ fn deletes_do_not_take_the_space_that_the_log_of_a_full_disk_needs() {
     assert_eq!(process.get_counter("snapshot_failed"), 0);
 }
 
-/// Sends 120 MB of reads of two keys, which the log stores, to a node with 24 MiB free. Returns the responses.
-fn read_on_full_disk(runs_jobs: bool) -> Vec<Response> {
-    const DISK_BYTES: u64 = 24 * MIB;
+/// Sends 120 MB of reads of two keys, which the log stores, to a node with 24 MiB free and `value_count` values of 1 MiB.
+/// Returns the responses.
+fn read_on_full_disk(runs_jobs: bool, value_count: u64) -> Vec<Response> {
     let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
     let mut process =
         Process::try_start_with_log_limit(1, &data, &marker, 512 * MIB).unwrap().apply_genesis();
-    data.set_capacity(DISK_BYTES);
+    for index in 0..value_count {
+        let (value, condition) = (vec![7; MIB as usize].into(), Condition::Always);
+        let operation = Operation::Put { value, condition, returns_previous: false };
+        let command =
+            Command { key: format!("key-{index}").into(), request_id: "put".into(), operation };
+        process.run_step([Request::Write(command)]);
+        (0..3).for_each(|_| _ = process.run_step([]));
+    }
+    let disk_bytes = (24 + value_count) * MIB;
+    data.set_capacity(disk_bytes);
     process.node.set_disk_full(true);
     let condition = Condition::ValueEquals(vec![7; 100_000].into());
     let operations = ["a", "b"].map(|key| TransactionOperation {
@@ -120,7 +129,7 @@ fn read_on_full_disk(runs_jobs: bool) -> Vec<Response> {
         Transaction { request_id: "".into(), operations: operations.into(), returns_values: false };
     let mut responses = Vec::new();
     for _ in 0..600 {
-        process.node.record_free_disk_space(DISK_BYTES - data.get_used_size());
+        process.node.record_free_disk_space(disk_bytes.saturating_sub(data.get_used_size()));
         // It panics if the log has no space.
         let outputs = process.run_step([Request::Transaction(read.clone())]);
         for job in outputs.jobs.into_iter().filter(|_| runs_jobs) {
@@ -133,16 +142,41 @@ fn read_on_full_disk(runs_jobs: bool) -> Vec<Response> {
 
 #[test]
 fn checkpoints_keep_the_reads_in_the_log_within_the_free_space() {
-    let responses = read_on_full_disk(true);
+    let responses = read_on_full_disk(true, 0);
     let results = responses.iter().filter(|response| matches!(response, Response::Transaction(_)));
     assert!(results.count() > 500, "last response {:?}", responses.last());
 }
 
 #[test]
 fn reads_of_several_keys_are_refused_while_the_checkpoint_of_a_full_disk_is_behind() {
-    let responses = read_on_full_disk(false);
+    let responses = read_on_full_disk(false, 0);
     assert!(responses.iter().any(|response| matches!(response, Response::Transaction(_))));
     assert!(matches!(responses.last(), Some(Response::Refused(_))), "{:?}", responses.last());
+}
+
+#[test]
+fn reads_of_several_keys_are_refused_while_a_full_disk_has_no_room_for_a_snapshot() {
+    let responses = read_on_full_disk(true, 40);
+    assert!(matches!(responses.last(), Some(Response::Refused(_))), "{:?}", responses.last());
+}
+
+/// The deletes are far below the size of the log at which a checkpoint starts.
+#[test]
+fn node_with_a_full_disk_releases_the_space_of_a_few_deleted_keys() {
+    let data = TempDir::new().unwrap();
+    let mut process = start_process(1, &data).apply_genesis();
+    let (value, condition) = (vec![7; MIB as usize / 6].into(), Condition::Always);
+    process.write_keys(0, &Operation::Put { value, condition, returns_previous: false });
+    process.node.set_disk_full(true);
+    process.run_with_jobs(Vec::new(), 100);
+    let initial_size_mib = get_size_mib(&data);
+    process.write_keys(1, &Operation::Delete { condition: Condition::Always });
+    process.run_with_jobs(Vec::new(), 1_200);
+    assert!(
+        get_size_mib(&data) + 9 <= initial_size_mib,
+        "size_mib {} of {initial_size_mib}",
+        get_size_mib(&data)
+    );
 }
 
 #[test]

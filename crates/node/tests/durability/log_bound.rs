@@ -1,7 +1,7 @@
 //! The size of the write-ahead log while the writes are faster than the checkpoints.
 
 use epochkv_control::ConfigCommand;
-use epochkv_kv::{Command, Condition, Operation};
+use epochkv_kv::{Command, Condition, Operation, Transaction, TransactionOperation};
 use epochkv_node::{Request, Response};
 use epochkv_storage::{Caching, FileHandle, FileSystem, MemoryFileSystem};
 
@@ -58,6 +58,23 @@ fn writes_slow_down_to_the_rate_of_the_checkpoints() {
         assert_ne!(cluster.get_counter(index, "log_backlog_limits_writes"), 0);
         assert_eq!(cluster.get_counter(index, "node_slow"), 0);
     }
+}
+
+#[test]
+fn reads_of_several_keys_succeed_while_a_backlog_limits_the_writes() {
+    let mut cluster = start_cluster();
+    cluster.machines.iter_mut().for_each(|machine| machine.job_step_count = 1_000);
+    run_load(&mut cluster, 200);
+    assert!((0..20).any(|_| run_load(&mut cluster, 20) == 0), "the writes are not limited");
+    let operations = ["0/0", "1/0"].map(|key| TransactionOperation {
+        key: key.into(),
+        operation: Operation::Check { condition: Condition::Always },
+        is_required: false,
+    });
+    let read =
+        Transaction { request_id: "".into(), operations: operations.into(), returns_values: false };
+    let response = cluster.run_request(Request::Transaction(read));
+    assert!(matches!(response, Response::Transaction(_)), "{response:?}");
 }
 
 #[test]

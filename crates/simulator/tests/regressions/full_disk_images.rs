@@ -167,6 +167,58 @@ fn full_member_fetches_a_rejected_delta_after_deletes_have_shrunk_it() {
     assert_last_read_is_fast(&report);
 }
 
+/// Node 3 is left out, and lacks 2 MB with `free_mib`. After the reboot of node 2, a switch needs every member. Runs
+/// `script`, and then reads.
+fn read_after_reboot(free_mib: u64, script: Script) {
+    let puts = (8_000..).step_by(100).zip(&KEYS[..2]);
+    let script = [
+        create_script(1_000, Action::ReportFreeDiskSpace(NodeId(3), free_mib << 20)),
+        puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect(),
+        inject_fault(12_000, &[2], NodeFault::PowerLoss, 1_000),
+        script,
+        send_reads(20_000..20_001, 1),
+    ];
+    assert_last_read_is_fast(&run_with_full_disk(1_000, &script, 4 << 20));
+}
+
+#[test]
+fn full_member_uses_the_reserve_of_its_log_for_a_range_that_stalls_without_it() {
+    read_after_reboot(30, Script::new());
+}
+
+/// An expected failure: a member answers a switch only once it has caught up.
+#[test]
+#[should_panic(expected = "Liveness at latency_us")]
+fn range_serves_after_a_reboot_beside_a_member_without_space_for_its_delta() {
+    read_after_reboot(10, Script::new());
+}
+
+#[test]
+fn confirmation_ends_the_wait_for_a_member_without_space_for_its_delta() {
+    read_after_reboot(10, create_script(18_000, Action::ConfirmDisk(NodeId(2))));
+}
+
+/// The range of 12 MB shrinks by 50 kB.
+#[test]
+fn left_out_member_with_a_full_disk_applies_a_few_deletes() {
+    let puts = (100..).step_by(100).zip(KEYS);
+    let script = [
+        send_put(50, 1, "a", 50_000),
+        puts.flat_map(|(time_ms, key)| send_put(time_ms, 1, key, 1_000_000)).collect(),
+        create_script(12_000, Action::ReportFreeDiskSpace(NodeId(3), 200 << 20)),
+        create_script(
+            19_000,
+            Action::CheckStatus(NodeId(3), |status| status.data_bytes > 12_050_000),
+        ),
+        send_delete((20_000, "a")),
+        create_script(
+            29_000,
+            Action::CheckStatus(NodeId(3), |status| status.data_bytes < 12_050_000),
+        ),
+    ];
+    run_with_full_disk(12_000, &script, 4 << 20);
+}
+
 /// Runs `script`. Node 3 has round trips of 220 ms and no free space. From 10 s on it lacks 4 values of 1 MB in each of 12
 /// ranges.
 fn run_with_large_deltas(script: &[Script]) -> RunReport {

@@ -18,9 +18,10 @@ const FILL_SECTOR_COUNT: u64 = 64;
 /// How much space the log keeps in unused files.
 #[derive(Clone, Copy, Debug)]
 pub struct SpareSpace {
-    /// The size that the log is expected to gain before its next truncation. One segment more is kept.
+    /// The size that the log is expected to gain before its next truncation. One segment more is kept, unless `is_urgent`.
     pub size: u64,
-    /// Whether the next sync removes all surplus files. Otherwise each sync removes one, so that none is delayed much.
+    /// Whether the disk is full. The next sync then removes all surplus files, and no new file exceeds `size`. Otherwise
+    /// each sync removes one, so that none is delayed much.
     pub is_urgent: bool,
 }
 
@@ -98,7 +99,8 @@ impl<F: FileSystem> FilePool<F> {
     fn find_surplus_file(&self) -> Option<usize> {
         let segment_size = convert_sectors::<F>(MAX_SEGMENT_SECTOR_COUNT);
         let unused_size: u64 = self.unused_files.iter().map(|file| file.size).sum();
-        let has_surplus = unused_size > self.spare_space.size.saturating_add(segment_size);
+        let extra_size = if self.spare_space.is_urgent { 0 } else { segment_size };
+        let has_surplus = unused_size > self.spare_space.size.saturating_add(extra_size);
         self.unused_files.iter().position(|file| has_surplus || file.size > 2 * segment_size)
     }
 
@@ -110,7 +112,7 @@ impl<F: FileSystem> FilePool<F> {
         let lead_size = remaining_size * 4;
         let unfilled_size = match &self.new_file {
             Some(new) => new.file.size - new.filled_size,
-            None if self.unused_files.is_empty() => choose_file_size::<F>(log_size),
+            None if self.unused_files.is_empty() => self.choose_file_size(log_size),
             None => 0,
         };
         if unfilled_size > lead_size {
@@ -143,14 +145,16 @@ impl<F: FileSystem> FilePool<F> {
         if let Some(new) = self.new_file.take() {
             return Ok(new);
         }
-        let file = SegmentFile { number: self.next_number, size: choose_file_size::<F>(log_size) };
+        let file = SegmentFile { number: self.next_number, size: self.choose_file_size(log_size) };
         let handle = self.file_system.create_file(&format_name(file.number), Caching::Direct)?;
         self.next_number += 1;
         Ok(NewFile { file, handle, filled_size: 0 })
     }
-}
 
-fn choose_file_size<F: FileSystem>(log_size: u64) -> u64 {
-    let size = log_size.next_multiple_of(convert_sectors::<F>(FILL_SECTOR_COUNT));
-    size.min(convert_sectors::<F>(MAX_SEGMENT_SECTOR_COUNT))
+    fn choose_file_size(&self, log_size: u64) -> u64 {
+        let max_size =
+            if self.spare_space.is_urgent { self.spare_space.size.max(1) } else { u64::MAX };
+        let size = log_size.min(max_size).next_multiple_of(convert_sectors::<F>(FILL_SECTOR_COUNT));
+        size.min(convert_sectors::<F>(MAX_SEGMENT_SECTOR_COUNT))
+    }
 }
