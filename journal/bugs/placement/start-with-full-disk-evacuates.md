@@ -10,6 +10,8 @@ Found by the [review of capacity](../../review-of-capacity.md), by a model.
 
 **Tests.** `start_with_a_briefly_full_disk_moves_no_replica`, with the control `node_that_starts_with_a_lastingly_full_disk_is_replaced` (`crates/simulator/tests/regressions/capacity.rs`).
 
+The setup of `node_with_a_full_disk_refuses_the_replicas_of_a_failed_node` relied on the immediate evacuation, so it now has a `replacement_timeout_ms` of 20 s. Its assertions are unchanged.
+
 **Cost.** Its ranges have one voter fewer for half of `replacement_timeout_ms`, counted from its last start.
 
 ## Record

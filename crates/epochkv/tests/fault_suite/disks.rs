@@ -137,7 +137,9 @@ async fn nearly_full_disks_refuse_growth_only_if_a_majority_needs_them() {
 async fn node_with_a_full_disk_refuses_the_replicas_of_a_failed_node() {
     const VALUE_SIZE: usize = 100_000;
     let (ClusterOptions { binary, .. }, _directory) = create_options();
-    let cluster = TestCluster::start(ClusterOptions { binary, ..common::create_options(10) }).await;
+    // The full node is ready once its replicas have left, which begins after half of this timeout.
+    let options = crate::scenario::create_options(10, &["replacement_timeout_ms=20000"]);
+    let cluster = TestCluster::start(ClusterOptions { binary, ..options }).await;
     let keys = Vec::from_iter((0..40).map(|index| format!("key/{index:02}").into()));
     let split = OperatorCommand::Split { keys: keys.clone(), reason: "a test".into() };
     cluster.admin.configure(&split).await.unwrap();
