@@ -125,7 +125,7 @@ fn briefly_full_disk_moves_no_replica() {
 fn start_with_a_briefly_full_disk_moves_no_replica() {
     let script = [
         inject_fault(7_000, &[1], NodeFault::Kill, 1_000),
-        report_full_disks(8_001, &[1], true),
+        report_full_disks(8_000, &[1], true),
         report_full_disks(15_000, &[1], false),
     ];
     let report = run_passing_scenario(create_scenario(10, 40_000, &script));
@@ -136,7 +136,7 @@ fn start_with_a_briefly_full_disk_moves_no_replica() {
 fn node_that_starts_with_a_lastingly_full_disk_is_replaced() {
     let script = [
         inject_fault(7_000, &[1], NodeFault::Kill, 1_000),
-        report_full_disks(8_001, &[1], true),
+        report_full_disks(8_000, &[1], true),
         report_full_disks(40_001, &[1], false),
     ];
     assert_node_1_is_replaced(&run_passing_scenario(create_scenario(10, 40_000, &script)));
