@@ -6,7 +6,13 @@ Found by an independent test of the core, by a model.
 
 **Cause.** A release is a transaction, and each part stores the client's ID.
 
-**Fix.** Not tried. The legs would need an ID that is derived from the hold's key and keeps the lifetime, and recovery assumes one ID per transaction. The guide now says to give each release its own ID.
+**Fix.** None. The guide says to give each release its own ID. These designs were judged by reading the code, and not built:
+
+| Design | Why not |
+|---|---|
+| Derive the whole transaction's ID from the client's ID and the hold's key, always or after a mismatch | `resolve` of the client's ID on the hold would cancel that ID and report no effect, although the release had executed. A refusal would become a wrong answer. |
+| Let a leg ignore a used ID | A repeated attempt is void because its ID is used. Without that check on a leg, it would depend on the hold's vote alone, and two records on the counter would share an ID. |
+| Derive the ID of each leg, and keep the client's on the hold | It is the sound one. But a transaction has one ID in its messages and in recovery, so it changes both, behind cluster version 6. |
 
 **Cost.** None.
 
