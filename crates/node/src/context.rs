@@ -649,7 +649,7 @@ impl NodeContext {
                     boot,
                     monotonic_us,
                     wall_ms,
-                    step: self.deadline_clock.find_unsettled_step(now_us),
+                    steps: self.deadline_clock.list_unsettled_steps(now_us),
                 };
                 self.links.send_time_frame(sender, reading);
             }
@@ -659,12 +659,10 @@ impl NodeContext {
                 boot,
                 monotonic_us,
                 wall_ms,
-                step,
+                steps,
             } => {
                 if prober_boot == self.boot && probed_at_us <= now_us {
-                    if let Some(step) = step {
-                        self.deadline_clock.record_unsettled_step(step, probed_at_us, now_us);
-                    }
+                    self.deadline_clock.record_unsettled_steps(&steps, probed_at_us, now_us);
                     self.record_peer_time(sender, boot, monotonic_us);
                     let time = Time { monotonic_us, wall_ms };
                     self.deadline_clock.record_answer((sender, boot), probed_at_us, time, now_us);

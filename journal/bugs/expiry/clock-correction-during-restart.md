@@ -13,14 +13,9 @@ Found by an independent test of the fixes, by a model. [The log of steps](restar
 A peer that still has the step also raises a restored earlier time. That covers the reboot of a node while another one runs, one round trip after its first time.
 
 **Several steps.** An independent test of the fixes, by a model, then reverted two steps of 18 s while one node rebooted for 33 s. Its `PTTL` was 36 s too high, and `PEXPIRE GT` dropped an extension.
-A peer reports all steps as one, with the last start and the lowest offset, and that raised only the last restored step. It now raises the preceding ones too.
-Raising them unconditionally would end keys early if the peer lacks the first step. A revert delays the restored settling time by its own length, so the difference from the peer's settling time must confirm the increase.
-That assumes the same `clock_settling_ms` on both nodes.
+A peer reported all steps as one, which raised only the last restored step. A rule that inferred the others from the settling time failed too, and [one record for each step](merged-steps-give-wrong-time.md) replaced it.
 
-**Remaining.** If the clocks step again while the node is down, the peer's report matches no saved step and raises none, so earlier keys end late on that node after a revert.
-The expected failure is `remaining_time_ignores_a_further_step_and_a_revert_during_a_reboot`. A fix needs each step in the answer to a probe.
-
-After a reboot of all nodes, or once the peers' step has settled, the earlier rule applies. No clock has then measured the downtime: a step of 3,600 s that falls to 600 s during 1 s looks like a whole revert during 601 s.
+**Remaining.** After a reboot of all nodes, or once the peers' step has settled, the earlier rule applies. No clock has then measured the downtime: a step of 3,600 s that falls to 600 s during 1 s looks like a whole revert during 601 s.
 Counting no downtime would end no key early, but every reboot after a whole revert would then delay the keys by the time since the step, and answer `GT` wrongly. Undoing the log would end keys early by an unchanged step.
 The expected failures are `remaining_time_ignores_a_revert_during_a_reboot_of_all_nodes` and `remaining_time_ignores_a_partial_revert_during_a_reboot_of_all_nodes`.
 The simulator gives each process a new monotonic origin, so it runs only the rule for reboots.

@@ -51,7 +51,9 @@ impl DeadlineTime {
 
     /// Returns [`Deadline::get_remaining_ms`] by the time at which `deadline` expires.
     pub fn get_remaining_ms(&self, deadline: Deadline) -> u64 {
-        deadline.apply_steps(&self.steps).get_remaining_ms(self.start_ms)
+        // After a partial revert, the start that `apply_steps` gives can be in the future, so it must not limit the result.
+        let unix_ms = deadline.apply_steps(&self.steps).unix_ms;
+        Deadline { unix_ms, ..deadline }.get_remaining_ms(self.start_ms)
     }
 
     /// Returns the time `elapsed_ms` later.

@@ -7,7 +7,7 @@
 //! A node starts to probe when it first has a deadline, gets a request with one, or is probed. Until then, and below
 //! cluster version 6, it has only the gossip of its range peers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use epochkv_consensus::{BootId, NodeId};
@@ -15,10 +15,11 @@ use epochkv_kv::{ClockStep, Deadline, DeadlineTime, TimeBounds};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Time;
-use crate::format::{SavedStep, UnsettledStep};
+use crate::clock::earlier_times::{
+    EarlierTime, EarlierTimes, MAX_DRIFT_MS, MAX_ROUND_TRIP_MS, STEP_DURATION_MS,
+};
+use crate::format::{SavedStep, StepOrigin, UnsettledStep};
 
-/// The clocks have jumped if their offset from the monotonic clock changes by more than this.
-pub(super) const MAX_DRIFT_MS: i64 = 15_000;
 const PROBE_INTERVAL_US: u64 = 1_000_000;
 /// The shortest time between two rounds of probes, per source. It bounds the frames that waiting requests cause.
 const MIN_PROBE_INTERVAL_PER_SOURCE_US: u64 = 2_000;
@@ -27,11 +28,6 @@ const MAX_READING_AGE_US: u64 = 4_000_000;
 const TOLERANCE_MS: i64 = 50;
 /// The time after the first probes for which readings that contradict each other wait for further ones.
 const FIRST_ROUND_DURATION_US: u64 = 750_000;
-/// No network on Earth has a longer round trip, so a reading with one has waited.
-const MAX_ROUND_TRIP_MS: i64 = 500;
-/// The time within which every node has seen a step of the clocks.
-const STEP_DURATION_MS: u64 = 5_000;
-const MAX_EARLIER_TIME_COUNT: usize = 8;
 
 /// One reading of a peer's clocks. Each offset is a time of the peer minus the own monotonic time.
 #[derive(Clone, Debug)]
@@ -60,18 +56,6 @@ struct Estimate {
     /// A majority of the clocks has reached this offset.
     passed_offset_ms: i64,
     present_offset_ms: i64,
-}
-
-/// The time from before a forward step of most clocks, which may be wrong. The durations that have started at it keep it.
-#[derive(Clone, Copy, Debug)]
-struct EarlierTime {
-    /// See [`ClockStep::last_start_ms`].
-    last_start_ms: u64,
-    offset_ms: i64,
-    /// The monotonic time at which the step has settled.
-    settled_at_us: u64,
-    /// Whether an earlier boot has saved it. `offset_ms` can then be too low, so a peer's report of the step raises it.
-    is_restored: bool,
 }
 
 /// What a tick tells a [`DeadlineClock`] about the cluster.
@@ -114,11 +98,11 @@ pub(crate) struct DeadlineClock {
     last_pause: (i64, u64),
     /// The latest passed offset that no minority of slow clocks has lowered.
     steady_offset_ms: Option<i64>,
-    /// The first time that this boot has got from a majority. It has seen no earlier step.
-    first_passed_ms: Option<u64>,
+    /// The first time that this boot has got from a majority, and the monotonic time of that. It has seen no earlier step.
+    first_time: Option<Time>,
     /// The highest start of a duration before the last step of most clocks.
     last_start_ms: u64,
-    earlier_times: VecDeque<EarlierTime>,
+    earlier_times: EarlierTimes,
     /// The steps that an earlier boot has saved, until a majority's time shows whether they last.
     restored_steps: Vec<SavedStep>,
     /// See [`SavedStep::kernel_boot_hash`].
@@ -133,19 +117,6 @@ impl Estimate {
     /// With silent nodes, one fast clock can set the present offset, and would extend a deadline by its error.
     fn is_agreed(self) -> bool {
         self.present_offset_ms <= self.passed_offset_ms.saturating_add(MAX_DRIFT_MS)
-    }
-}
-
-impl EarlierTime {
-    /// Returns a time that ends no duration earlier than this one or `other` does.
-    fn merge_with(self, other: Self) -> Self {
-        Self {
-            last_start_ms: self.last_start_ms.max(other.last_start_ms),
-            offset_ms: self.offset_ms.min(other.offset_ms),
-            settled_at_us: self.settled_at_us.max(other.settled_at_us),
-            // No report of a single step is a lower bound for both.
-            is_restored: false,
-        }
     }
 }
 
@@ -170,7 +141,7 @@ impl DeadlineClock {
     /// Runs at each tick, after the [`Self::record_gossip`] of each range peer.
     pub fn set_sources(&mut self, sources: ClockSources, now_us: u64) {
         self.readings.retain(|node, _| sources.nodes.binary_search(node).is_ok());
-        self.earlier_times.retain(|time| now_us < time.settled_at_us);
+        self.earlier_times.remove_settled_times(now_us);
         self.sources = Some(sources);
         if !self.restored_steps.is_empty() {
             self.used_since_us.get_or_insert(now_us);
@@ -257,53 +228,34 @@ impl DeadlineClock {
         self.update_estimate(now_us);
     }
 
-    /// Takes the `step` in the answer to the probe from `probed_at_us`, if it has preceded this boot's first time.
-    pub fn record_unsettled_step(&mut self, step: UnsettledStep, probed_at_us: u64, now_us: u64) {
-        let time = EarlierTime {
+    /// Takes the `steps` in the answer to the probe from `probed_at_us`. An unknown one counts if it has preceded this boot's
+    /// first time.
+    pub fn record_unsettled_steps(
+        &mut self,
+        steps: &[UnsettledStep],
+        probed_at_us: u64,
+        now_us: u64,
+    ) {
+        let now_ms = (now_us / 1000) as i64;
+        let is_delayed = now_us.saturating_sub(probed_at_us) / 1000 > MAX_ROUND_TRIP_MS as u64;
+        let records = steps.iter().map(|step| EarlierTime {
+            stepped_at_ms: step.stepped_at_ms,
             last_start_ms: step.last_start_ms,
-            offset_ms: (step.earlier_ms as i64).wrapping_sub((now_us / 1000) as i64),
+            offset_ms: (step.earlier_ms as i64).wrapping_sub(now_ms),
             settled_at_us: probed_at_us.saturating_add(step.settling_ms.saturating_mul(1000)),
-            is_restored: false,
-        };
-        self.raise_preceding_restored_times(time);
-        for known in &mut self.earlier_times {
-            if known.is_restored
-                && known.last_start_ms.abs_diff(time.last_start_ms) <= STEP_DURATION_MS
-                && known.offset_ms.saturating_add(MAX_ROUND_TRIP_MS) < time.offset_ms
-            {
-                known.offset_ms = time.offset_ms;
-            }
-        }
-        if self.first_passed_ms.is_none_or(|first_ms| first_ms > time.last_start_ms) {
-            self.adopt_earlier_time(time);
-        }
-    }
-
-    /// Raises the restored times before the last step in a peer's merged `report` to the offset of `report`.
-    ///
-    /// That offset is too high for a step that the peer lacks. A revert during a reboot lowers each restored `offset_ms`
-    /// and delays each `settled_at_us` by the same length, so the delay of the last step must confirm the increase.
-    fn raise_preceding_restored_times(&mut self, report: EarlierTime) {
-        let restored_times = self.earlier_times.iter().filter(|time| time.is_restored);
-        let delays_ms = (restored_times.clone())
-            .filter(|time| time.last_start_ms.abs_diff(report.last_start_ms) <= STEP_DURATION_MS)
-            .map(|time| time.settled_at_us.saturating_sub(report.settled_at_us) / 1000);
-        let increases_ms = restored_times
-            .filter(|time| {
-                time.last_start_ms.saturating_add(STEP_DURATION_MS) < report.last_start_ms
+            origin: match is_delayed {
+                true => StepOrigin::Estimated { at_ms: now_ms },
+                false => step.origin.add_offset(now_ms),
+            },
+        });
+        let settling_ms = self.sources.as_ref().map_or(0, |sources| sources.settling_ms);
+        self.earlier_times.merge_records(records.collect(), |record| {
+            // After a backward step, only the monotonic clock shows the order.
+            self.first_time.is_none_or(|first| {
+                first.wall_ms > record.last_start_ms
+                    || record.settled_at_us.saturating_sub(first.monotonic_us) / 1000 < settling_ms
             })
-            .map(|time| report.offset_ms.saturating_sub(time.offset_ms).max(0) as u64);
-        let Some((delay_ms, increase_ms)) = delays_ms.min().zip(increases_ms.max()) else { return };
-        if increase_ms <= MAX_ROUND_TRIP_MS as u64 || increase_ms > delay_ms + STEP_DURATION_MS {
-            return;
-        }
-        for time in self.earlier_times.iter_mut().filter(|time| time.is_restored) {
-            // A later report must not use the same delay again.
-            time.settled_at_us = time.settled_at_us.saturating_sub(increase_ms * 1000);
-            if time.last_start_ms < report.last_start_ms {
-                time.offset_ms = time.offset_ms.max(report.offset_ms);
-            }
-        }
+        });
     }
 
     /// Takes the `steps` that an earlier boot has saved.
@@ -322,52 +274,33 @@ impl DeadlineClock {
     /// record, and otherwise as unchanged until a peer reports it.
     fn resume_steps(&mut self, estimate: Estimate, now_us: u64) {
         let passed_ms = add_offset(now_us, estimate.passed_offset_ms);
+        let mut records = Vec::new();
         for step in std::mem::take(&mut self.restored_steps) {
             let has_same_clock = self.kernel_boot_hash.is_some()
                 && self.kernel_boot_hash == step.kernel_boot_hash
                 && step.saved_at_us <= now_us;
-            let (unix_ms, monotonic_us) = if has_same_clock {
-                (step.saved_at_ms, step.saved_at_us)
+            let (unix_ms, monotonic_us, origin) = if has_same_clock {
+                (step.saved_at_ms, step.saved_at_us, step.origin.max(StepOrigin::Resumed))
             } else if passed_ms.saturating_add(MAX_DRIFT_MS as u64 / 2) >= step.saved_at_ms {
                 // The saved time can be high by the error of the readings, but never by half of a step.
-                (passed_ms, now_us)
+                (passed_ms, now_us, StepOrigin::Estimated { at_ms: (now_us / 1000) as i64 })
             } else {
                 self.restored_steps.extend((!estimate.is_agreed()).then_some(step));
                 continue;
             };
             let settling_us = step.settled_at_ms.saturating_sub(unix_ms).saturating_mul(1000);
-            let time = EarlierTime {
+            let record = EarlierTime {
+                stepped_at_ms: step.stepped_at_ms,
                 last_start_ms: step.last_start_ms,
-                offset_ms: (unix_ms.saturating_sub(step.length_ms) as i64)
+                offset_ms: (unix_ms.saturating_add_signed(step.length_ms.saturating_neg()) as i64)
                     .wrapping_sub((monotonic_us / 1000) as i64),
                 settled_at_us: monotonic_us.saturating_add(settling_us),
-                is_restored: true,
+                origin,
             };
-            if now_us < time.settled_at_us {
-                self.adopt_earlier_time(time);
-                self.needs_probe = true;
-            }
+            records.extend((now_us < record.settled_at_us).then_some(record));
         }
-    }
-
-    /// Adds `time`, unless a known one covers it.
-    fn adopt_earlier_time(&mut self, time: EarlierTime) {
-        let is_known = self.earlier_times.iter().any(|known| {
-            known.last_start_ms.saturating_add(STEP_DURATION_MS) >= time.last_start_ms
-                && known.offset_ms <= time.offset_ms.saturating_add(MAX_DRIFT_MS)
-        });
-        if !is_known {
-            self.add_earlier_time(time);
-        }
-    }
-
-    fn add_earlier_time(&mut self, mut time: EarlierTime) {
-        if self.earlier_times.len() == MAX_EARLIER_TIME_COUNT
-            && let Some(last) = self.earlier_times.pop_back()
-        {
-            time = time.merge_with(last);
-        }
-        self.earlier_times.push_back(time);
+        self.needs_probe |= !records.is_empty();
+        self.earlier_times.merge_records(records, |_| true);
     }
 
     fn store_reading(&mut self, node: NodeId, reading: Reading, is_probed: bool) {
@@ -478,7 +411,8 @@ impl DeadlineClock {
             self.resume_steps(estimate, now_us);
         }
         if self.is_decided && estimate.is_agreed() {
-            self.first_passed_ms.get_or_insert(add_offset(now_us, estimate.passed_offset_ms));
+            let wall_ms = add_offset(now_us, estimate.passed_offset_ms);
+            self.first_time.get_or_insert(Time { monotonic_us: now_us, wall_ms });
         }
         // With silent nodes, one slow clock can set the passed offset. That is no step of most clocks.
         if self.is_decided
@@ -510,11 +444,12 @@ impl DeadlineClock {
         {
             // After a backward step, the starts of earlier durations can overlap those of the new ones.
             let first_start_ms = add_offset(now_us, offset_ms).saturating_sub(STEP_DURATION_MS);
-            self.add_earlier_time(EarlierTime {
+            self.earlier_times.add_time(EarlierTime {
+                stepped_at_ms: add_offset(now_us, previous_ms),
                 last_start_ms: self.last_start_ms.min(first_start_ms),
                 offset_ms: previous_ms,
                 settled_at_us: now_us.saturating_add(sources.settling_ms.saturating_mul(1000)),
-                is_restored: false,
+                origin: StepOrigin::Observed,
             });
         }
     }
@@ -557,7 +492,7 @@ impl DeadlineClock {
 
     /// Returns the forward steps that have neither settled nor been reverted.
     pub fn list_steps(&self) -> Vec<ClockStep> {
-        let steps = self.earlier_times.iter().filter_map(|time| {
+        let steps = self.earlier_times.iter_times().filter_map(|time| {
             let length_ms = self.estimate?.passed_offset_ms.saturating_sub(time.offset_ms);
             let step = ClockStep { last_start_ms: time.last_start_ms, length_ms: length_ms as u64 };
             (length_ms > MAX_ROUND_TRIP_MS).then_some(step)
@@ -573,37 +508,42 @@ impl DeadlineClock {
     ) -> Option<Vec<SavedStep>> {
         let estimate = self.find_agreed_estimate()?;
         let saved_at_ms = add_offset(now_us, estimate.passed_offset_ms);
-        let steps = Vec::from_iter(self.earlier_times.iter().filter_map(|time| {
-            let length_ms = estimate.passed_offset_ms.saturating_sub(time.offset_ms);
+        // A reverted step is saved too, because its record overrules the estimate of a rebooted peer.
+        let steps = Vec::from_iter(self.earlier_times.iter_times().map(|time| {
             let settling_ms = time.settled_at_us.saturating_sub(now_us) / 1000;
-            (length_ms > MAX_ROUND_TRIP_MS).then_some(SavedStep {
+            SavedStep {
+                stepped_at_ms: time.stepped_at_ms,
                 last_start_ms: time.last_start_ms,
-                length_ms: length_ms as u64,
+                length_ms: estimate.passed_offset_ms.saturating_sub(time.offset_ms),
                 saved_at_ms,
                 settled_at_ms: saved_at_ms.saturating_add(settling_ms),
                 kernel_boot_hash: self.kernel_boot_hash,
                 saved_at_us: now_us,
-            })
+                origin: time.origin,
+            }
         }));
         let is_saved = steps.len() == saved_steps.len()
             && steps.iter().zip(saved_steps).all(|(step, saved)| {
                 // A length that is too short would end a duration early. The other bound ignores the jitter of the readings.
-                let excess_ms = saved.length_ms as i64 - step.length_ms as i64;
+                let excess_ms = saved.length_ms.saturating_sub(step.length_ms);
                 step.last_start_ms == saved.last_start_ms
+                    && step.origin == saved.origin
                     && step.kernel_boot_hash == saved.kernel_boot_hash
                     && (-TOLERANCE_MS..=MAX_ROUND_TRIP_MS).contains(&excess_ms)
             });
         (!is_saved).then_some(steps)
     }
 
-    /// Returns all unsettled steps as one, for a node that has started after them.
-    pub fn find_unsettled_step(&self, now_us: u64) -> Option<UnsettledStep> {
-        let time = self.earlier_times.iter().copied().reduce(EarlierTime::merge_with)?;
-        Some(UnsettledStep {
+    /// Returns the steps for the answer to a probe, also the reverted ones.
+    pub fn list_unsettled_steps(&self, now_us: u64) -> Vec<UnsettledStep> {
+        let steps = self.earlier_times.iter_times().map(|time| UnsettledStep {
+            stepped_at_ms: time.stepped_at_ms,
             last_start_ms: time.last_start_ms,
             earlier_ms: add_offset(now_us, time.offset_ms),
             settling_ms: time.settled_at_us.saturating_sub(now_us) / 1000,
-        })
+            origin: time.origin.add_offset(-((now_us / 1000) as i64)),
+        });
+        steps.collect()
     }
 
     /// Returns the Unix time by the best readings that the node has.
@@ -653,11 +593,14 @@ impl DeadlineClock {
         is_selected: impl Fn(&&EarlierTime) -> bool,
         now_us: u64,
     ) -> Option<u64> {
-        let times = self.earlier_times.iter().filter(is_selected);
+        let times = self.earlier_times.iter_times().filter(is_selected);
         let times_ms = times.map(|time| add_offset(now_us, time.offset_ms));
         Some(times_ms.fold(self.find_passed_ms(now_us)?, u64::min))
     }
 }
+
+#[cfg(test)]
+mod schedule_tests;
 
 #[cfg(test)]
 mod tests {
@@ -774,10 +717,10 @@ mod tests {
         [peer, clock]
     }
 
-    /// Passes the step that `peer` reports at 39 s to `clock`.
+    /// Passes the steps that `peer` reports at 39 s to `clock`.
     fn report_step(peer: &DeadlineClock, clock: &mut DeadlineClock) {
         let now_us = 39_000_000;
-        clock.record_unsettled_step(peer.find_unsettled_step(now_us).unwrap(), now_us, now_us);
+        clock.record_unsettled_steps(&peer.list_unsettled_steps(now_us), now_us, now_us);
     }
 
     #[test]
@@ -792,17 +735,15 @@ mod tests {
     #[test]
     fn peer_that_lacks_the_first_step_does_not_end_it_on_a_rebooted_node() {
         for error_ms in [18_000, 36_000] {
-            let [mut peer, mut clock] = reboot_during_two_steps(6_000, error_ms);
+            let [peer, mut clock] = reboot_during_two_steps(6_000, error_ms);
             report_step(&peer, &mut clock);
-            peer.earlier_times.pop_front();
-            report_step(&peer, &mut clock);
+            let now_us = 39_000_000;
+            clock.record_unsettled_steps(&peer.list_unsettled_steps(now_us)[1..], now_us, now_us);
             assert_true_remaining_time(&mut clock, error_ms);
         }
     }
 
-    /// A known issue: the peer's report does not show that it includes the saved step.
     #[test]
-    #[should_panic(expected = "wrong remaining time")]
     fn remaining_time_ignores_a_further_step_and_a_revert_during_a_reboot() {
         let [peer, mut clock] = reboot_during_two_steps(2_000, 0);
         report_step(&peer, &mut clock);

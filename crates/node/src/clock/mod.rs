@@ -5,6 +5,7 @@ pub(crate) mod dated_promises;
 pub(crate) mod deadline_clock;
 pub(crate) mod duration_writes;
 pub(crate) mod durations;
+mod earlier_times;
 pub(crate) mod expired_times;
 mod measurement_summaries;
 pub(crate) mod protocol_clock;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use epochkv_consensus::{BootId, NodeId};
 
 use crate::Time;
-use crate::clock::deadline_clock::MAX_DRIFT_MS;
+use crate::clock::earlier_times::MAX_DRIFT_MS;
 use crate::clock::expired_times::ExpiredTimes;
 use crate::clock::stamp_history::StampTime;
 use crate::memory::Fullness;

@@ -114,19 +114,34 @@ pub(crate) enum FrameKind {
         boot: BootId,
         monotonic_us: u64,
         wall_ms: u64,
-        step: Option<UnsettledStep>,
+        steps: Vec<UnsettledStep>,
     },
 }
 
 /// A forward step of most clocks, which the sender has seen.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct UnsettledStep {
+    /// The Unix time just before the step, which identifies it. Nodes differ in it by the time that they take to see a step.
+    pub stepped_at_ms: u64,
     /// See [`epochkv_kv::ClockStep::last_start_ms`].
     pub last_start_ms: u64,
     /// The present Unix time without the step.
     pub earlier_ms: u64,
     /// The time until the step has settled.
     pub settling_ms: u64,
+    pub origin: StepOrigin,
+}
+
+/// How a node knows the time without a step. The variants descend in reliability.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum StepOrigin {
+    /// Running processes have measured it since the step.
+    Observed,
+    /// The kernel's monotonic clock has kept it through a restart. A suspension of the machine meanwhile makes it too low.
+    Resumed,
+    /// No clock has measured a reboot, or the delay of an answer, that ended at the monotonic time `at_ms`. In a frame, that
+    /// time is relative to the sending.
+    Estimated { at_ms: i64 },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -81,9 +81,12 @@ pub(crate) struct MetadataExtension {
 /// A forward step of most clocks that has not settled. The durations from before it keep their time after a restart too.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SavedStep {
+    /// See [`super::UnsettledStep::stepped_at_ms`].
+    pub stepped_at_ms: u64,
     /// See [`epochkv_kv::ClockStep::last_start_ms`].
     pub last_start_ms: u64,
-    pub length_ms: u64,
+    /// Not positive after a revert.
+    pub length_ms: i64,
     /// The Unix time of this record, with the step.
     pub saved_at_ms: u64,
     /// The Unix time at which it has settled, with the step.
@@ -92,6 +95,7 @@ pub(crate) struct SavedStep {
     pub kernel_boot_hash: Option<u64>,
     /// The monotonic time of this record.
     pub saved_at_us: u64,
+    pub origin: super::StepOrigin,
 }
 
 /// What the latest starts have found at the end of the log.
