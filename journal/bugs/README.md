@@ -145,6 +145,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A restored key expired early after a suspension](expiry/restored-deadline-early.md) | Fixed |
 | A | [A script deleted its key by a wrong clock](expiry/script-uses-gateway-clock.md) | Fixed after 0.4.0 |
 | A | [A second step of the clocks expired all earlier keys](expiry/second-step-expires-keys.md) | Fixed after 0.4.0 |
+| A | [After two forward steps, a restarted node reported too long a remaining time](expiry/merged-steps-give-wrong-time.md) | Fixed |
 | A | [An extension after a forward step of the clocks shortened its hold](expiry/unsettled-step-shortens-holds.md) | Fixed after 0.4.0 |
 | A | [An overdue key blocked a rate limiter](expiry/overdue-key-blocks-rate-limiter.md) | Fixed |
 | A | [Deadlines were late after a pause, and `GT` and `LT` replied the opposite](expiry/deadline-late-after-pause.md) | Fixed |
@@ -314,6 +315,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [Other connections' waiting replies made redis-py resend a small pipeline](redis/redis-waiting-replies-exhaust-buffers.md) | Fixed |
 | A | [Small replies made a node close Redis connections that were reading](redis/redis-small-replies-evict.md) | Fixed |
 | A | [The guard for go-redis 8 cut off bulk loads, and let go-redis 9 repeat writes](redis/lower-case-guard-breaks-other-clients.md) | Fixed |
+| A | [The guard's own errors made go-redis apply writes four times](redis/go-redis-refusals-cause-resend.md) | Fixed |
 | A | [The guards against resends refuse other libraries' commands, and miss a longer pause](redis/go-redis-guard-affects-other-libraries.md) | Partly fixed |
 | A | [The retry of an applied script got `ERR`](redis/script-retry-gets-size-error.md) | Fixed |
 | A | [With no fault, go-redis applied a long pipeline's writes up to four times](redis/go-redis-resends-long-pipeline.md) | Partly fixed |
@@ -328,6 +330,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Each conflict of a script stored a copy of its keys' values](redis/script-conflicts-fill-cluster.md) | Fixed |
 | B | [One `..` instruction ran for 3 s through `__concat`](redis/script-concat-exceeds-cpu-limit.md) | Fixed |
 | B | [One `SCAN MATCH` blocked a node for seconds](redis/redis-match-blocks-node.md) | Fixed |
+| B | [The guard refused a third of go-redis's full-duplex commands](redis/go-redis-full-duplex-refused.md) | Partly fixed |
 | B | [The outcome of a script with many conflicts could never be learned](redis/script-chain-outlasts-timeout.md) | Fixed |
 | C | [A connection with many unknown transactions cancelled their IDs](redis/client-ids-cancelled-in-background.md) | Fixed |
 | C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Partly fixed |
@@ -335,6 +338,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A script's own error `UNAVAILABLE` failed the connection's later commands](redis/script-error-fails-later-commands.md) | Fixed |
 | C | [A stopping node left commands unanswered at a command limit of 1](redis/stop-at-command-limit-1.md) | Fixed |
 | C | [The immediate retry of a script cancelled its own ID](redis/script-retry-cancels-itself.md) | Fixed |
+| C | [`GETEX` with an invalid time failed on a missing key](redis/getex-invalid-time-on-missing-key.md) | Fixed |
 
 ## request-ids
 

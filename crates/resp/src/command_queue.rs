@@ -8,6 +8,7 @@ use epochkv_kv::DeadlineTime;
 use epochkv_runtime::CONNECTION_ALLOWANCE;
 
 use super::reply::{Reply, Version};
+use super::resend_guard::FailureTextBudget;
 use super::task::Task;
 
 /// The size that is reserved for an unanswered read before the connection has read any value.
@@ -52,6 +53,8 @@ pub struct CommandQueue {
     value_estimate: Option<usize>,
     /// The time from which replies count the remaining time of a key.
     pub time: Option<DeadlineTime>,
+    /// `None` if every failure keeps its text.
+    pub text_budget: Option<FailureTextBudget>,
 }
 
 impl State {
@@ -149,11 +152,15 @@ impl CommandQueue {
     /// Encodes the leading replies until `output` has `max_output_size` bytes.
     pub fn encode_replies(&mut self, output: &mut BytesMut, max_output_size: usize) {
         while output.len() < max_output_size
-            && let Some(Entry { version, state: state @ State::Answered(reply) }) =
-                self.entries.front()
+            && let Some(Entry { version, state }) = self.entries.front_mut()
+            && let size = state.get_size()
+            && let State::Answered(reply) = state
         {
+            if let Some(budget) = &mut self.text_budget {
+                budget.shorten_failure(reply);
+            }
             reply.encode(*version, output);
-            self.size -= state.get_size();
+            self.size -= size;
             self.entries.pop_front();
             self.first_sequence += 1;
         }

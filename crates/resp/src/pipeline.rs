@@ -30,6 +30,7 @@ use super::command_queue::{CommandQueue, PRECHARGED_REPLY_SIZE};
 use super::cursors::CursorTable;
 use super::key_queue::{KeyQueue, RequestOptions};
 use super::reply::{Reply, Version};
+use super::resend_guard::FailureTextBudget;
 use super::scripts::Job;
 use super::task::{Task, format_cause};
 use super::unresolved_ids::{UnresolvedIds, create_resolution, is_resolved};
@@ -129,6 +130,14 @@ impl Pipeline {
     /// Applies the shorter timeout of a pipeline with a write without a request ID.
     pub fn advance_deadlines(&mut self) {
         self.deadline_advance = self.request_timeout / 3;
+    }
+
+    /// Starts or renews the [`FailureTextBudget`] at `now`.
+    pub fn limit_failure_texts(&mut self, now: Instant) {
+        self.commands
+            .text_budget
+            .get_or_insert_with(|| FailureTextBudget::new(now))
+            .advance_time(now);
     }
 
     /// Lets all unanswered commands count as having arrived by `arrival_time`.

@@ -2,6 +2,7 @@
 
 use epochkv_kv::{Condition, DeadlineTime, LifetimeOperation, Operation, ReadResult, WriteResult};
 
+use super::arguments::CommandError;
 use super::expiry::TimeFormat;
 use super::reply::Reply;
 
@@ -15,6 +16,10 @@ pub enum ReadCommand {
     Length,
     Type,
     Deadline(TimeFormat),
+    /// `GETEX` with an invalid time: an error if the key exists, or else null.
+    InvalidGetex {
+        is_integer: bool,
+    },
 }
 
 impl ReadCommand {
@@ -22,7 +27,9 @@ impl ReadCommand {
     pub fn create_operation(self) -> Operation {
         match self {
             Self::Get | Self::GetAsArray | Self::Length => Operation::Get,
-            Self::Exists | Self::Type => Operation::Check { condition: Condition::Always },
+            Self::Exists | Self::Type | Self::InvalidGetex { .. } => {
+                Operation::Check { condition: Condition::Always }
+            }
             Self::Deadline(_) => LifetimeOperation::GetLifetime.into(),
         }
     }
@@ -47,6 +54,13 @@ impl ReadCommand {
             Self::Exists => Reply::Integer(value.is_some().into()),
             Self::Length => Reply::Integer(value.map_or(0, |value| value.len() as i64)),
             Self::Type => Reply::Status(if value.is_some() { "string" } else { "none" }),
+            Self::InvalidGetex { .. } if value.is_none() => Reply::Null,
+            Self::InvalidGetex { is_integer: true } => {
+                Reply::from_error("ERR invalid expire time in 'getex' command")
+            }
+            Self::InvalidGetex { is_integer: false } => {
+                Reply::from_error(CommandError::NotAnInteger("value"))
+            }
             Self::Deadline(format) => match state.lifetime.find_deadline() {
                 Some(deadline) => format.format_deadline(deadline, time).map_or_else(
                     || {

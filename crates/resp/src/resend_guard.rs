@@ -8,12 +8,22 @@
 //! It sends a pipeline only after all replies to the previous one. Other libraries stream commands, and have no such timeout.
 //! A pause of the network between two commands looks like the end of a pipeline, so a write also counts for the following
 //! pipelines, until both timeouts of its own have passed.
+//!
+//! From 9.23 it can also stream commands, which looks like a pipeline on a slow link. For those versions, a pipeline ends whenever
+//! the node has admitted all input. Their timeouts of 5 s leave 2.2 s for the transfer.
 
 use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+
+use super::reply::Reply;
 
 /// The cause of a refusal.
 pub const CUT_OFF: &str =
     "go-redis would resend a pipeline that takes this long; split it, or use ONCE";
+/// The first major and minor version of go-redis with `FullDuplex`.
+const MIN_STREAMING_VERSION: [u64; 2] = [9, 23];
+const MAX_FAILURE_TEXTS_PER_SECOND: usize = 128;
 
 /// What a connection's commands show about its library.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +33,8 @@ pub enum ClientLibrary {
     /// It has sent `hello` in lower case, and only commands of a handshake since.
     GoRedisOrIoredis,
     GoRedis,
+    /// go-redis from [`MIN_STREAMING_VERSION`].
+    StreamingGoRedis,
     RedisPy,
     Other,
 }
@@ -37,10 +49,22 @@ impl ClientLibrary {
         }
     }
 
-    /// Notes a command's `name` as it was sent. go-redis 9 need not send `CLIENT SETINFO`, but always starts with `hello`.
-    /// ioredis does too, and ends its handshake with `info`.
-    pub fn record_command_name(&mut self, name: &[u8]) {
-        *self = match (*self, name) {
+    /// Notes the `version` in `CLIENT SETINFO`, which follows the name.
+    pub fn record_version(&mut self, version: &[u8]) {
+        let version = String::from_utf8_lossy(version);
+        let numbers = version.split('.').map_while(|number| number.parse::<u64>().ok());
+        if *self == Self::GoRedis && numbers.ge(MIN_STREAMING_VERSION) {
+            *self = Self::StreamingGoRedis;
+        }
+    }
+
+    /// Notes a `command` as it was sent. go-redis 9 need not send `CLIENT SETINFO`, but always starts with `hello` in lower case.
+    /// ioredis does too, but has its option `AUTH` in upper case, and ends its handshake with `info`.
+    pub fn record_command(&mut self, command: &[Bytes]) {
+        *self = match (*self, &command[0][..]) {
+            (Self::Unknown, b"hello") if command.get(2).is_some_and(|option| option == "AUTH") => {
+                Self::Other
+            }
             (Self::Unknown, b"hello") => Self::GoRedisOrIoredis,
             (Self::Unknown, _) => Self::Other,
             (Self::GoRedisOrIoredis, b"auth" | b"client" | b"readonly" | b"select") => return,
@@ -48,6 +72,38 @@ impl ClientLibrary {
             (Self::GoRedisOrIoredis, _) => Self::GoRedis,
             _ => return,
         };
+    }
+}
+
+/// Limits the failures that have more than their code. go-redis must receive all of them within its timeout, and one with its
+/// text is several times the size of a small command.
+#[derive(Debug)]
+pub struct FailureTextBudget {
+    renewed_at: Instant,
+    used_count: usize,
+}
+
+impl FailureTextBudget {
+    pub fn new(now: Instant) -> Self {
+        Self { renewed_at: now, used_count: 0 }
+    }
+
+    pub fn advance_time(&mut self, now: Instant) {
+        if now >= self.renewed_at + Duration::from_secs(1) {
+            *self = Self::new(now);
+        }
+    }
+
+    /// Counts `reply` if it is a failure. Above the limit, only its code and the following space remain.
+    pub fn shorten_failure(&mut self, reply: &mut Reply) {
+        if reply.is_failure()
+            && let Reply::Error(text) = reply
+        {
+            self.used_count += 1;
+            if self.used_count > MAX_FAILURE_TEXTS_PER_SECOND {
+                text.truncate(text.find(' ').expect("a failure has a code and a text") + 1);
+            }
+        }
     }
 }
 
@@ -60,7 +116,7 @@ pub struct ResendGuard {
     write_started_at: Option<Instant>,
     /// Whether the further commands of the pipeline are refused.
     is_cut_off: bool,
-    /// Whether all commands that have reached the socket are answered.
+    /// Whether all commands that have reached the socket are answered, or admitted if the client can stream.
     is_answered: bool,
 }
 

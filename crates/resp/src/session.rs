@@ -19,7 +19,7 @@ use super::several_keys::TransactionCommand;
 use super::task::Task;
 use super::transaction_builder::{ControlCommand, TransactionBuilder};
 use super::transaction_task::{TransactionKind, TransactionTask};
-use super::writes::WriteFormat;
+use super::writes::{WriteCommand, WriteFormat, find_invalid_getex};
 
 /// What the connection does with a command.
 #[derive(Debug)]
@@ -67,7 +67,12 @@ impl<'a> Session<'a> {
 
     /// Returns whether the client's library sends a whole pipeline again after a timeout.
     pub fn resends_pipelines(&self) -> bool {
-        self.client.library == ClientLibrary::GoRedis
+        matches!(self.client.library, ClientLibrary::GoRedis | ClientLibrary::StreamingGoRedis)
+    }
+
+    /// Returns whether such a library can also send commands while it awaits replies, with a timeout for each reply.
+    pub fn may_stream_commands(&self) -> bool {
+        self.client.library == ClientLibrary::StreamingGoRedis
     }
 
     /// Returns whether a `WATCH` of redis-py has not succeeded. After its error, that library returns the connection to its
@@ -88,7 +93,7 @@ impl<'a> Session<'a> {
 
     /// Handles `command`: a name and its arguments.
     pub fn handle_command(&mut self, command: &[Bytes]) -> Action {
-        self.client.library.record_command_name(&command[0]);
+        self.client.library.record_command(command);
         let was_open = self.transaction.is_open();
         match Keyword::new(&command[0]).as_str() {
             "quit" => Action::Close(Reply::OK),
@@ -212,6 +217,11 @@ impl<'a> Session<'a> {
         Ok(match specification.handler {
             Handler::Read(command) => Task::Read { key, command },
             Handler::Write(command) => {
+                if command == WriteCommand::GetWithExpiry
+                    && let Some(command) = find_invalid_getex(&arguments[1..])
+                {
+                    return Ok(Task::Read { key, command });
+                }
                 let (operation, format) = command.parse(specification.name, &arguments[1..])?;
                 match operation {
                     Operation::Get => Task::Read { key, command: ReadCommand::Get },

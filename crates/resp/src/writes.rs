@@ -8,6 +8,7 @@ use epochkv_kv::{
 use super::arguments::{CommandError, Keyword, parse_integer_argument};
 use super::catalog::{ONLY_IFEQ, ONLY_INTEGERS};
 use super::expiry::{ExpiryOption, TimeFormat, parse_expiry_condition};
+use super::reads::ReadCommand;
 use super::reply::Reply;
 
 /// A command that changes one key.
@@ -145,13 +146,27 @@ fn parse_set(value: &Bytes, options: &[Bytes]) -> ParsedWrite {
     Ok((create_put(value, condition, returns_previous, expiry), format))
 }
 
-/// Without options the operation is [`Operation::Get`].
-fn parse_get_with_expiry(options: &[Bytes]) -> ParsedWrite {
+fn parse_getex_options(options: &[Bytes]) -> Result<ExpiryOption<'_>, CommandError> {
     let (mut options, mut expiry_option) = (options.iter(), ExpiryOption::Missing);
     while let Some(option) = options.next() {
         expiry_option.read_option(&Keyword::from_option(option), "persist", &mut options)?;
     }
-    Ok(match expiry_option {
+    Ok(expiry_option)
+}
+
+/// Returns the read that answers a `GETEX` whose `options` have an invalid time. Redis checks that only if the key exists.
+pub fn find_invalid_getex(options: &[Bytes]) -> Option<ReadCommand> {
+    let ExpiryOption::Time(format, text) = parse_getex_options(options).ok()? else { return None };
+    match format.parse_expiry(text, "getex", 1).err()? {
+        CommandError::NotAnInteger(_) => Some(ReadCommand::InvalidGetex { is_integer: false }),
+        CommandError::Invalid(_) => Some(ReadCommand::InvalidGetex { is_integer: true }),
+        _ => None,
+    }
+}
+
+/// Without options the operation is [`Operation::Get`].
+fn parse_get_with_expiry(options: &[Bytes]) -> ParsedWrite {
+    Ok(match parse_getex_options(options)? {
         ExpiryOption::Missing => (Operation::Get, WriteFormat::PreviousValue),
         ExpiryOption::Flag => {
             create_expiry_change(Expiry::Never, ExpiryCondition::HasDeadline, true)

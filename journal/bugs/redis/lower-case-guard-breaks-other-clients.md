@@ -16,8 +16,16 @@ Found by an independent test of the fixes, by a model, with a script in place of
 | The first rule, and the second one for the others (not built) | Guarded on a fast link | Guarded | Refused | Refusals |
 | No guess (not built) | Repeats writes | Repeats writes | Works | Works |
 
-go-redis 8 and `redis-cli --pipe` can send the same bytes, so no rule serves both. A load that 0.4.0 completes must keep working, and the manual tells users of go-redis 8 to turn its retries off.
+Without a token, go-redis 8 and `redis-cli --pipe` can send the same bytes, so no rule serves both. A load that 0.4.0 completes must keep working, and the manual tells users of go-redis 8 to turn its retries off.
 Likewise for go-redis 9 and ioredis 6: there a refusal is better than a repeated write, and it takes two options that are not the defaults.
+
+This file first claimed that for all connections. An independent test of the clients, by a model, captured the first commands with a token, and they differ:
+
+| Clients | First commands | Result |
+|---|---|---|
+| go-redis 9.7.3 and ioredis 6.2 | `hello 3 auth` and `hello 3 AUTH` | The node now tells them apart. |
+| go-redis 8.11.5 and `redis-cli --pipe` 8.8 | `auth` and `AUTH` | Not used. ioredis 5 also sends `auth`, so without its name and ready check its bulk loads would be refused, which 0.4.0 completes. |
+
 The chosen rule still tests the case of one command. Without that, it would also cut off the unnamed clients that send `HELLO`.
 
 ## Record

@@ -445,6 +445,8 @@ async fn go_redis_9_is_recognized_without_its_name() {
         ("hello 3", true),
         ("hello 2\r\nselect 0\r\nclient setname a", true),
         ("hello 3\r\nping\r\ninfo", true),
+        ("hello 3 auth default token", true),
+        ("hello 3 AUTH default token", false),
         ("hello 3\r\nclient SETINFO LIB-NAME ioredis", false),
         ("hello 3\r\nselect 0\r\ninfo", false),
         ("auth a b\r\nselect 0", false),
@@ -510,13 +512,18 @@ async fn long_pipeline_of_go_redis_without_its_name_in_upper_case_is_answered_wi
     assert_unnamed_pipeline_ends_in_time("SET").await;
 }
 
-/// A known issue: ioredis 6 without its name and its ready check starts like go-redis. Each write precedes the reply to
-/// the previous one.
+/// A known issue: ioredis 6 without a token, its name and its ready check starts like go-redis, and so does a stream of
+/// go-redis without its name.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "was refused")]
 async fn busy_connection_that_looks_like_go_redis_gets_no_refusal() {
+    assert_stream_gets_no_refusal("hello 3").await;
+}
+
+/// Fails unless writes succeed for 6 s after `handshake`. Each precedes the reply to the previous one.
+async fn assert_stream_gets_no_refusal(handshake: &str) {
     let mut connection = TestConnection::new();
-    connection.submit_commands("hello 3\r\nping end\r\n").await;
+    connection.submit_commands(&format!("{handshake}\r\nping end\r\n")).await;
     while connection.read_line() != "end\r\n" {}
     let mut requests = connection.submit_commands("set first 1\r\n").await;
     for index in 0..20 {
@@ -527,6 +534,65 @@ async fn busy_connection_that_looks_like_go_redis_gets_no_refusal() {
         sink.send(tag, APPLIED);
         connection.run_connection(Duration::from_millis(10)).await;
         assert_eq!(connection.read_line(), "+OK\r\n");
+    }
+}
+
+fn format_go_redis_handshake(version: &str) -> String {
+    format!("client setinfo LIB-NAME go-redis(,go1.26)\r\nclient setinfo LIB-VER {version}")
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_duplex_stream_of_go_redis_gets_no_refusal() {
+    for version in ["9.23.0-beta.1", "9.24.1", "10.0.0"] {
+        assert_stream_gets_no_refusal(&format_go_redis_handshake(version)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "was refused")]
+async fn slow_pipeline_of_go_redis_that_cannot_stream_is_cut_off() {
+    assert_stream_gets_no_refusal(&format_go_redis_handshake("9.7.3")).await;
+}
+
+/// go-redis must download the errors within its timeout, over the link that has carried the commands.
+#[tokio::test(start_paused = true)]
+async fn errors_of_a_long_pipeline_of_go_redis_are_smaller_than_its_commands() {
+    const COMMAND_COUNT: usize = 1200;
+    let format_command = |index| format!("*3\r\n$3\r\nset\r\n$4\r\n{index:04}\r\n$1\r\n1\r\n");
+    let commands: String = (0..COMMAND_COUNT).map(format_command).collect();
+    for version in ["9.7.3", "9.24.1"] {
+        let mut connection = TestConnection::with_command_limit(10);
+        run_pipeline(&mut connection, &format!("{}\r\n", format_go_redis_handshake(version))).await;
+        let _unanswered_requests = connection.submit_commands(&commands).await;
+        connection.run_connection(Duration::from_millis(2900)).await;
+        let replies = Vec::from_iter((0..COMMAND_COUNT).map(|_| connection.read_line()));
+        assert!(replies.iter().all(|reply| reply.starts_with("-UNKNOWN ")));
+        assert!(replies[10].contains(CUT_OFF), "{}", replies[10]);
+        let reply_size = replies.concat().len();
+        assert!(reply_size < commands.len(), "{version}: the replies have {reply_size} bytes");
+
+        connection.run_connection(Duration::from_secs(1)).await;
+        let _unanswered_requests = connection.submit_commands("set a 1\r\n").await;
+        connection.run_connection(Duration::from_millis(2900)).await;
+        let reply = connection.read_line();
+        assert!(reply.len() > "-UNKNOWN \r\n".len() && !reply.contains(CUT_OFF), "{reply}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn getex_with_an_invalid_time_fails_only_if_the_key_exists() {
+    let mut connection = TestConnection::new();
+    for (time, value, expected) in [
+        ("-1", None, "$-1"),
+        ("x", None, "$-1"),
+        ("0", Some("a"), "-ERR invalid expire time in 'getex' command"),
+        ("x", Some("a"), "-ERR value is not an integer or out of range"),
+    ] {
+        let requests = connection.submit_commands(&format!("GETEX a EX {time}\r\n")).await;
+        let [(Request::Get(_), tag, sink)] = &requests[..] else { panic!("{time} has no read") };
+        sink.send(*tag, Response::Get(epochkv_kv::ReadResult::new(value.map(Bytes::from), 0)));
+        connection.run_connection(Duration::from_millis(10)).await;
+        assert_eq!(connection.read_line().trim_end(), expected);
     }
 }
 
