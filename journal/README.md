@@ -63,6 +63,7 @@ A star marks an open bug without a test that is expected to fail.
 - [Transactions through stalls and sudden rises](transaction-stalls.md)
 - [Chains of dependent transactions](sold-out-chains.md)
 - [Bookings beside a slow node](slow-nodes-and-bookings.md)
+- [What sustains an overload of bookings](overload-feedbacks.md)
 - [The pace of expiries](expiry-pacing.md)
 - [The cost of a booking](cost-of-a-booking.md)
 
@@ -110,6 +111,7 @@ A star marks an open bug without a test that is expected to fail.
 - [Hiding packet loss](packet-loss.md)
 - [Overload](overload.md)
 - [Detecting failed and slow members](failure-detection.md)
+- [The return of a member](return-of-a-member.md)
 - [The stall after a failure](stall-after-a-failure.md)
 - [A restart on all cores](restart.md)
 - [200,000 ranges on five nodes](many-ranges.md)

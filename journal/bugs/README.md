@@ -42,7 +42,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A backup's further round releases all deferred drains at once](backups/further-pause-releases-all-drains.md) | Open |
 | C | [A chain with missing files displaced a whole one](backups/broken-chain-counts-as-kept.md) | Fixed |
 | C | [A deleted key of the target made the restore of an old backup refuse](backups/restore-refused-deleted-keys.md) | Fixed |
-| C | [An interrupted backup delayed watch events by 17 s](backups/interrupted-backup-delays-watches.md) | Fixed |
+| C | [An interrupted backup delayed watch events by 17 s](backups/interrupted-backup-delays-watches.md) | Partly fixed after 0.4.0 |
 
 ## clients
 
