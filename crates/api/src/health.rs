@@ -70,7 +70,7 @@ define_problem_kinds! {
     UnverifiedDisks("unverified-disks", Stalled,
         "Start the missing nodes. If you cannot, run `epochkv cluster confirm-disks`."),
     StalledKey("stalled-key", Stalled,
-        "Restore the majority of the awaited range, or the network to its members. The keys then serve by themselves."),
+        "If the awaited range has no majority, restore it or the network. Otherwise reduce the load. The keys then serve by themselves."),
     DiskFull("disk-full", Degraded,
         "Free space on the disk of data_directory, or enlarge it. Delete no file inside data_directory."),
     DataLimit("data-limit", Degraded,
