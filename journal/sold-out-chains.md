@@ -76,6 +76,7 @@ With 800 conditional puts per second on two keys, 230 to 275 per second had resu
 
 ## What remains
 
+- [Chains at the origin](chain-detection.md) later extended the limit to crossed conditions and transfers, and added a round trip to its target.
 - A chain through many different keys has no limit at the origin. Only the proposer's rule bounds it.
 - A split or switch that drops parts stalls their keys for about 0.8 s, until a fence or a logged void outcome.
 - A part that only checks its key still holds the cursor, so transactions that check two common keys are decided one at a time.

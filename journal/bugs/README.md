@@ -529,6 +529,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A transaction on a range that had long been down blocked its other keys](transactions/new-transaction-blocks-healthy-key.md) | Fixed after 0.4.0 |
 | B | [A transaction on many distant ranges never started](transactions/proposer-confirmations-expire-in-turn.md) | Fixed after 0.4.0 |
 | B | [Each duplicate in a queue copied its stored result](transactions/queued-duplicates-copy-stored-result.md) | Fixed after 0.4.0 |
+| B | [One burst of crossed conditions or transfers blocked its keys for minutes](transactions/crossed-conditions-block-keys.md) | Partly fixed after 0.4.0 |
 | B | [One origin's cancellations were rejected until they timed out](transactions/aligned-stamps-starve-one-origin.md) | Fixed after 0.4.0 |
 | B | [One stalled transaction blocked most active keys of a healthy range](transactions/stall-spreads-to-unrelated-keys.md) | Fixed after 0.4.0 |
 | B | [Small transactions that read a new large value bypassed every memory limit](transactions/undrained-value-bypasses-memory-limits.md) | Fixed after 0.4.0 |
@@ -536,11 +537,13 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [The resolve of a transaction ignored the limit on result values](transactions/resolve-exceeds-result-limit.md) | Fixed after 0.4.0 |
 | B | [The retry of a pipeline with large stored results never executed on a busy key](transactions/pipeline-retry-exceeds-max-reservation.md) | Fixed after 0.4.0 |
 | B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |
+| B | [While a minority was down, its regions lost over half of their conditional transactions](transactions/key-limit-starves-origins.md) | Fixed after 0.4.0 |
 | C | [A burst of transactions that check one common key took several round trips](transactions/key-limit-delays-common-check.md) | Fixed after 0.4.0 |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
 | C | [Conditional transactions on two hot keys may have lost 10 to 20% of their rate](transactions/lower-chain-throughput.md) | Open |
 | C | [Transactions on common keys starved under a strict `leaderless` pin](transactions/starvation-in-dependency-order.md) | Fixed after 0.4.0 |
 | C | [Two releases with one request ID collide on a shared counter](transactions/release-id-collides-on-leg.md) | Open |
+| C | [`stalled-key` advised restoring a majority that was not lost](transactions/stalled-key-blames-majority.md) | Fixed after 0.4.0 |
 
 ## watches
 

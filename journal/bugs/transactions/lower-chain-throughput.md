@@ -7,7 +7,17 @@ Found by an independent test of the limit per key, by a model.
 **Cause.** Not established. Only the older build had link-time optimization, and a chain's rate is the inverse of the time of one exchange. The simulator gives 96 results per second with the limit and 94 without, and refuses none at 90% of the capacity.
 By calculation, the votes of the closed loops waited 110 ms in the best runs, at which the limit still grows. Above the capacity, the limit does refuse sooner than a queue that grows.
 
-**Next step.** Compare builds with equal options, with and without the limit, on a quiet machine.
+**Attempt.** A higher target for the limit, which [includes a round trip](../../chain-detection.md#which-delay), changed nothing. Results of 10 s on shared CPUs, where only 0.4.0 had link-time optimization:
+
+| Build | 90 closed loops | 300 closed loops |
+|---|---|---|
+| 0.4.0 | 4,043 | 4,451 |
+| A target of 150 ms, two runs | 3,174; 3,349 | 3,041; 3,316 |
+| A target of 150 ms and a round trip, two runs | 2,978; 3,275 | 2,885; 3,155 |
+
+With that target, the whole latency of the 90 loops (270 to 285 ms) is below it, so the limit does not hold them. The rate is the same with 300 loops. So one step of the chain probably takes longer: 3.2 instead of 2.3 ms.
+
+**Next step.** Compare builds with equal options on a quiet machine, and trace one exchange of votes.
 
 ## Record
 
