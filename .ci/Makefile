@@ -83,7 +83,7 @@ backups dashboard:
 python redis etcd grpcurl:
 	$(call run_timed,10-12) .ci/suites/$@
 known-issues:
-	$(call run_timed,10-12) .ci/suites/$@ -k deterministic --numprocesses 0
+	$(call run_timed,10-12) .ci/suites/$@ -k test_quick_ --numprocesses 0
 demo platforms:
 	$(call run_timed,8-9) .ci/suites/$@
 
@@ -91,4 +91,4 @@ install:
 	$(call run_timed,18-19) .ci/suites/$@
 # setup-install writes target/release/epochkv.
 timing-known-issues: setup-install setup-known-issues setup-upgrade
-	$(call run_timed,20-31) .ci/suites/known-issues -k timing_dependent
+	$(call run_timed,20-31) .ci/suites/known-issues -k 'not test_quick_'

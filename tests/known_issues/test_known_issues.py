@@ -1,9 +1,11 @@
-"""Runs one script for each of the README's known issues, as a test that is expected to fail.
+"""Runs one script for each known issue, as a test that fails if the bug is gone or if the script's setup is broken.
 
-A script starts its own nodes, and exits with 1 if the bug shows, with 0 if not, and with 2 if its setup fails. With
-`--control` it leaves out the trigger. Remove a script once its bug has a fix and a deterministic test.
+A script starts its own nodes, and exits with `BUG_STATUS` if the bug shows and with 0 if not. With `--control` it leaves
+out the trigger, and must exit with 0. Remove a script once its bug has a fix and a deterministic test, or else move it to
+`FIXED_SCRIPTS`.
 """
 
+import fcntl
 import os
 import subprocess
 import sys
@@ -20,15 +22,25 @@ NAMESPACE_PREFIX = [
     *["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"],
     *["sh", "-c", 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm || exit 2; "$@"; exit $?', "sh"],
 ]
-# The outcome of these depends on the machine's speed, so none fails the suite. A failed setup is a skip.
-TIMING_DEPENDENT_SCRIPTS = [
+# Python exits with 1 on an uncaught exception, such as a failed import, so that status must not mean the bug.
+BUG_STATUS = 10
+# `.ci/run` runs these. They take seconds, and wait for conditions.
+QUICK_SCRIPTS = [
+    "tools/cloned_machine_original_restarts.py",
+    "tools/idle_readers_exclude_clients.py",
+    "tools/init_after_loss_of_all_files.py",
+]
+# Each of these runs alone, and needs four idle CPUs.
+LOAD_SCRIPTS = [
     "scale/packet_loss_fails_nodes.py",
     "stress/switches_sustain_overload.py",
     "stress/overload_after_majority_returns.py",
+]
+SLOW_SCRIPTS = [
+    *LOAD_SCRIPTS,
     "core/generated_ids_copyset_clocks.py",
     "core/fast_clocks_at_start_fill_node.py",
     "core/one_fast_clock_at_start_fills_node.py",
-    "core/catch_up_fills_disk.py",
     "core/returning_node_exceeds_data_limit.py",
     "core/slow_majority_delays_switch.py",
     "core/contended_key_with_slow_disks.py",
@@ -36,60 +48,58 @@ TIMING_DEPENDENT_SCRIPTS = [
     "tools/slow_upload_times_out.py",
     "tools/slow_scan_times_out.py",
     "tools/add_old_node_during_rise.py",
-    "tools/idle_readers_exclude_clients.py",
     "tools/copy_with_same_name_rejects_original.py",
     "tools/duplicate_id_displaces_stopped_node.py",
-    "tools/init_after_loss_of_all_files.py",
     "tools/machine_reverted_with_marker.py",
-    "tools/partial_rebuild_exhausts_disk.py",
     "tools/remnants_need_disk_space.py",
     "tools/return_to_staggered_copies.py",
     "tools/slow_clocks_execute_expired_id.py",
     "tools/stalled_state_directory_blocks_start.py",
     "tools/two_undetected_rollbacks.py",
 ]
-# These must show their bug.
-DETERMINISTIC_SCRIPTS = [
-    "tools/cloned_machine_original_restarts.py",
+# The bugs of these must not return.
+FIXED_SCRIPTS = [
+    "core/catch_up_fills_disk.py",
+    "tools/partial_rebuild_exhausts_disk.py",
 ]
+expect_bug = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 
-def report_failed_setup(script, cause):
-    """Skips the test of a timing-dependent script, and fails that of a deterministic one."""
-    message = f"the setup of {script} failed: {cause}"
-    if script in DETERMINISTIC_SCRIPTS:
-        raise RuntimeError(message)
-    pytest.skip(message)
-
-
-@pytest.mark.parametrize(
-    "script",
-    [
-        pytest.param(
-            script,
-            id=f"{kind}:{script}",
-            marks=pytest.mark.xfail(strict=script in DETERMINISTIC_SCRIPTS, raises=AssertionError),
-        )
-        for kind, scripts in [("timing_dependent", TIMING_DEPENDENT_SCRIPTS), ("deterministic", DETERMINISTIC_SCRIPTS)]
-        for script in scripts
-    ],
-)
-def test_bug_does_not_show(script, tmp_path):
+def assert_no_bug(script: str, directory: Path, *arguments: str) -> None:
+    """Raises `AssertionError` only if `script` shows its bug, and another exception if its setup fails."""
     environment = {name: value for name, value in os.environ.items() if not name.startswith("EPOCHKV_")}
     environment |= {
         "EPOCHKV_BINARY": os.environ["EPOCHKV"],
         "BASE_PORT": "20000",
-        "TMPDIR": str(tmp_path),
+        "TMPDIR": str(directory),
+        "XDG_STATE_HOME": str(directory / "state"),
     }
-    command = [*NAMESPACE_PREFIX, sys.executable, "-u", DIRECTORY / script]
-    try:
-        result = subprocess.run(
-            command, cwd=tmp_path, env=environment, timeout=TIMEOUT_S, capture_output=True, text=True, errors="replace"
-        )
-    except subprocess.TimeoutExpired:
-        report_failed_setup(script, f"no exit within TIMEOUT_S {TIMEOUT_S}")
-    print(result.stdout, result.stderr, sep="")
-    if result.returncode not in (0, 1):
-        last_line = (result.stderr.strip() or result.stdout.strip()).rpartition("\n")[2]
-        report_failed_setup(script, f"status {result.returncode}, {last_line[:300]}")
-    assert result.returncode == 0, "the bug shows"
+    command = [*NAMESPACE_PREFIX, sys.executable, "-u", DIRECTORY / script, *arguments]
+    with open(__file__) as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX if script in LOAD_SCRIPTS else fcntl.LOCK_SH)
+        status = subprocess.run(command, cwd=directory, env=environment, timeout=TIMEOUT_S).returncode
+    if status not in (0, BUG_STATUS):
+        raise RuntimeError(f"the setup of {script} failed with status {status}")
+    assert status == 0, f"{script} shows its bug"
+
+
+@expect_bug
+@pytest.mark.parametrize("script", QUICK_SCRIPTS)
+def test_quick_bug_does_not_show(script: str, tmp_path: Path) -> None:
+    assert_no_bug(script, tmp_path)
+
+
+@expect_bug
+@pytest.mark.parametrize("script", SLOW_SCRIPTS)
+def test_bug_does_not_show(script: str, tmp_path: Path) -> None:
+    assert_no_bug(script, tmp_path)
+
+
+@pytest.mark.parametrize("script", FIXED_SCRIPTS)
+def test_fixed_bug_does_not_show(script: str, tmp_path: Path) -> None:
+    assert_no_bug(script, tmp_path)
+
+
+@pytest.mark.parametrize("script", SLOW_SCRIPTS + QUICK_SCRIPTS)
+def test_control_shows_no_bug(script: str, tmp_path: Path) -> None:
+    assert_no_bug(script, tmp_path, "--control")

@@ -33,7 +33,7 @@ A write to a contended key waits for the open round and for its own, so it takes
 `request_timeout_ms`, writes can still time out although the key makes progress. An earlier run of this design, with two nodes killed and two disks of 300 ms per sync,
 failed 124 of about 1,500 writes, against 1,319 without a hold. That run was not repeated.
 
-`contended_key_with_slow_disks.py` is the expected failure. With two nodes killed, 400 ms per sync on the other three and round trips of 160 ms, all 300 writes to one key failed in two runs, and none with a key per write.
+`contended_key_with_slow_disks.py` is the expected failure. With two nodes killed, 400 ms per sync on the other three and round trips of 160 ms, all 300 writes to one key failed in two runs, and none with a key per write. It [now uses 200 ms](../tests/known-issue-scripts-cannot-fail.md), with the same result.
 
 ## Record
 

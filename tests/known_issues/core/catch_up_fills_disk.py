@@ -1,4 +1,4 @@
-"""A node with 2 kB of free disk space per replica exits after a pause, although it has missed no write.
+"""A node with 2 kB of free disk space per replica must not exit after a pause in which it has missed no write.
 
 --control omits the pause. The script needs a mount namespace of its own.
 """
@@ -52,7 +52,9 @@ def test_catch_up(cluster):
     finally:
         full_node.stop_process()
         subprocess.run(["umount", data_directory], check=True)
-    last_line = Path(full_node.directory, "node.log").read_text().splitlines()[-1]
+    log_text = Path(full_node.directory, "node.log").read_text()
+    assert 'problem="disk-full"' in log_text, "the node has not reported its full disk"
+    last_line = log_text.splitlines()[-1]
     write_log(last_line)
     assert not has_exited or "No space left" in last_line, f"the node has exited for another reason: {last_line}"
     return has_exited

@@ -1,6 +1,6 @@
 """Writes of three regions to one key time out under a strict `leaderless` pin, while a bare majority has slow disks.
 
-With --control each write has its own key.
+Only a write under ONCE gets the whole request timeout. With --control each write has its own key.
 """
 
 import time
@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, REGIONS, run_test, write_log
 
-SYNC_US = 400_000
+SYNC_US = 200_000
 DELAY_US = 80_000
 
 
@@ -28,7 +28,7 @@ def test_contended_key(cluster):
         futures = []
         for index in range(300):
             key = f"key-{index}" if IS_CONTROL else "key"
-            futures.append(executor.submit(nodes[index % 3].run_redis, "SET", key, index))
+            futures.append(executor.submit(nodes[index % 3].run_redis, "ONCE", f"write-{index}", "SET", key, index))
             time.sleep(0.05)
         errors = [future.result() for future in futures if future.result() != "OK"]
     write_log(f"{len(errors)} of {len(futures)} writes failed", *errors[:1])

@@ -1,4 +1,7 @@
-"""Writes time out during a switch while the syncs of 3 of 5 members take 950 ms. With --control no switch is requested."""
+"""Writes time out during a switch while the syncs of 3 of 5 members take 950 ms.
+
+Only a write under ONCE gets the whole request timeout. With --control no switch is requested.
+"""
 
 import subprocess
 import time
@@ -27,7 +30,8 @@ def test_slow_switch(cluster):
             executor.submit(request_switch)
         futures = []
         for index in range(20):
-            futures.append(executor.submit(cluster.nodes[1].run_redis, "SET", f"key-{index}", "1"))
+            command = ("ONCE", f"write-{index}", "SET", f"key-{index}", "1")
+            futures.append(executor.submit(cluster.nodes[1].run_redis, *command))
             time.sleep(1)
         errors = [future.result() for future in futures if future.result() != "OK"]
     write_log(f"{len(errors)} of {len(futures)} writes failed", *errors[:1])

@@ -3,7 +3,7 @@
 
 Five nodes with the round trips of five regions and default settings take 3,000 small writes per second. The fault rule `losses_ppm`
 then drops 50% of the packets between the regions for 45 s. `--control` omits the loss. WRITES_PER_S overrides the rate.
-Exit status: 1 if at least 4 epochs replace a node as failed, 0 if not, 2 on a harness error. It needs grpcio and the epochkv package.
+Exit status: 10 if at least 4 epochs replace a node as failed, 0 if not, 2 on a harness error. It needs grpcio and the epochkv package.
 """
 
 import asyncio
@@ -35,6 +35,7 @@ LOSS_PPM, WRITES_PER_S, DURATION_S = (
     int(os.environ.get("WRITES_PER_S", 3000)),
     45,
 )
+BUG_STATUS = 10
 processes, outcomes = [], collections.Counter()
 
 
@@ -136,7 +137,7 @@ async def run_scenario(directory):
     print(f"{len(failures)} epochs replaced a running node as failed: {dict(collections.Counter(failures))}")
     for writer in writers:
         writer.cancel()
-    return int(len(failures) >= 4)
+    return BUG_STATUS if len(failures) >= 4 else 0
 
 
 def main():

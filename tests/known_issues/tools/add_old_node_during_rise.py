@@ -15,7 +15,7 @@ def test_addition(directory):
     member, old_node = cluster.nodes[0], Node(cluster, 2)
     cluster.nodes.append(old_node)
     cluster.start_nodes([old_node])
-    upgrade_lock = threading.Lock()
+    upgrade_lock, old_version = threading.Lock(), cluster.get_status(member.address)["cluster_version"]
 
     def get_status():
         return cluster.get_status(member.address)
@@ -28,15 +28,18 @@ def test_addition(directory):
                 cluster.stop_nodes([member], signal.SIGTERM)
                 member.binary = BINARY
                 cluster.start_nodes([member])
-                wait_until(lambda: get_status().get("cluster_version") == 4, 30)
+                wait_until(lambda: get_status().get("cluster_version", 0) > old_version, 30)
 
     endpoint = start_proxy(member.port + 20, member.port, upgrade_before_addition)
     arguments = ["--timeout", "60s", "cluster", "add", old_node.address]
     result = cluster.run_command(*arguments, binary=BINARY, endpoints=endpoint, is_checked=False)
     print(f"status {result.returncode}", result.stdout, result.stderr)
     status = get_status()
-    assert status["cluster_version"] == (3 if IS_CONTROL else 4), f"cluster_version is {status['cluster_version']}"
-    return not IS_CONTROL and any(entry["id"] == old_node.id for entry in status["nodes"])
+    has_risen = status["cluster_version"] > old_version
+    assert has_risen != IS_CONTROL, f"cluster_version is {status['cluster_version']}, and was {old_version}"
+    is_listed = any(entry["id"] == old_node.id for entry in status["nodes"])
+    assert has_risen or is_listed, "the node was not added to a cluster of its own version"
+    return is_listed and result.returncode != 0
 
 
 run_test(test_addition)

@@ -1,4 +1,4 @@
-"""A node with a damaged log uses its free disk space for a rebuild that cannot finish, and deletes then make it exit.
+"""A node with a damaged log uses its free disk space for a rebuild that cannot finish. Deletes must not make it exit.
 
 --control sends no deletes. The script needs a mount namespace of its own.
 """
@@ -74,7 +74,9 @@ def test_rebuild(directory):
         stop_event.set()
         cluster.stop_nodes()
         subprocess.run(["umount", node.data_directory], check=True)
-    log_tail = Path(node.directory, "node.log").read_text()[-600:]
+    log_text = Path(node.directory, "node.log").read_text()
+    assert has_exited or "no disk space for a replica's image" in log_text, "the rebuild has had enough disk space"
+    log_tail = log_text[-600:]
     print(log_tail)
     assert not has_exited or "No space left" in log_tail, "the node has exited for another reason"
     return has_exited
