@@ -41,7 +41,7 @@ The second has the three fixes below; the workspace was rebased while it was bei
 | 41015946 of `rollbacks` | A salvage of all directories reports a range as incomplete, because they do not show which of two conflicting writes committed. The check requires a complete salvage, although this scenario does not pass `--latest-directories`. | Still fails |
 
 The last two also fail before the fixes. Both look like expectations of the simulator that the product does not promise, and neither shows a wrong answer.
-The votes of the second were not inspected. Both checks are unchanged.
+The votes of the second were not inspected. [Both checks were replaced later](bugs/tests/simulator-demands-more-than-promised.md).
 
 ## 200,000 seeds on the final code
 

@@ -1,5 +1,7 @@
 //! The checks after the faults: progress, settled placement, voting replicas and equal digests.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use epochkv_consensus::{Cause, Epoch};
 use epochkv_control::{ConfigAnswer, ConfigCommand, ConfigQuery, NodeState};
@@ -13,6 +15,8 @@ use crate::{Failure, FailureKind};
 
 /// The time within which a cluster without faults must complete each step of the checks.
 const STEP_TIMEOUT_US: u64 = 60_000_000;
+/// The round trips that fit into [`STEP_TIMEOUT_US`]. A range admits at most `max_range_backlog` writes in each.
+const STEP_ROUND_TRIP_COUNT: usize = 120;
 /// The time after which a verification is repeated, because a replica that joins by a copy has no digest.
 const VERIFICATION_INTERVAL_US: u64 = 8_000_000;
 /// The time between two attempts with new request IDs. Each one moves the reopening of a range 2 s later.
@@ -92,12 +96,20 @@ impl Simulation {
         self.execute_calls(requests.into_iter().map(|request| Call::new(request, None)).collect())
     }
 
+    /// Each timeout must finish all `calls`, or as many as one range's backlog admits in that time.
     fn execute_calls(&mut self, mut calls: Vec<Call>) -> Result<Vec<Response>, Failure> {
-        self.wait_until(STEP_TIMEOUT_US, |simulation| {
-            calls.iter_mut().for_each(|call| simulation.advance_call(call));
-            let unfinished = calls.iter().find(|call| call.result.is_none());
-            unfinished.map_or(Ok(()), |call| Err(format!("{call:?} has no result")))
-        })?;
+        let step_call_count = self.scenario.settings.max_range_backlog * STEP_ROUND_TRIP_COUNT;
+        let mut unfinished_count = calls.len();
+        while unfinished_count > 0 {
+            let max_unfinished_count = unfinished_count.saturating_sub(step_call_count);
+            self.wait_until(STEP_TIMEOUT_US, |simulation| {
+                calls.iter_mut().for_each(|call| simulation.advance_call(call));
+                let mut unfinished = calls.iter().filter(|call| call.result.is_none());
+                unfinished_count = unfinished.clone().count();
+                let call = unfinished.nth(max_unfinished_count);
+                call.map_or(Ok(()), |call| Err(format!("{call:?} has no result")))
+            })?;
+        }
         Ok(calls.into_iter().filter_map(|call| call.result).collect())
     }
 
@@ -323,10 +335,16 @@ impl Simulation {
     }
 
     /// Waits until all replicas of each range have a digest of one point after `settled_epochs`. The monitor compares them.
+    ///
+    /// As in `cluster verify`, a range keeps its verdict while others repeat the verification. New members need a new one.
     fn check_digests(&mut self, settled_epochs: &[Epoch]) -> Result<(), Failure> {
         let (mut next_attempt_us, mut interval_us) = (0, VERIFICATION_INTERVAL_US);
+        let mut verified_members = BTreeMap::new();
         self.wait_for_epochs(|simulation, epochs| {
-            let result = epochs.iter().try_for_each(|epoch| {
+            let results = epochs.iter().map(|epoch| {
+                if verified_members.get(&epoch.range) == Some(&epoch.members) {
+                    return Ok(());
+                }
                 let settled = settled_epochs.iter().find(|settled| settled.range == epoch.range);
                 let voters = simulation.find_voters(epoch)?;
                 let digest = voters.first().and_then(|voter| voter.digest);
@@ -334,10 +352,14 @@ impl Simulation {
                     settled.is_none_or(|settled| digest.epoch_number > settled.number)
                 });
                 let is_complete = is_new && voters.iter().all(|voter| voter.digest == digest);
-                is_complete
-                    .then_some(())
-                    .ok_or_else(|| format!("a replica of range {} has no new digest", epoch.range))
+                if !is_complete {
+                    return Err(format!("a replica of range {} has no new digest", epoch.range));
+                }
+                verified_members.insert(epoch.range, epoch.members.clone());
+                Ok(())
             });
+            // A range after the first unverified one gets its verdict too.
+            let result = Vec::from_iter(results).into_iter().collect::<Result<(), _>>();
             if result.is_err() && simulation.get_time_us() >= next_attempt_us {
                 next_attempt_us = simulation.get_time_us() + interval_us;
                 // Each attempt supersedes the digests of the previous one, which slow jobs may not have finished.

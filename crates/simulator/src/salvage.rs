@@ -3,6 +3,7 @@
 //! Every range that the salvage calls complete must have the writes that were acknowledged until then. Without a lost
 //! disk, all directories together must give only complete ranges. Both also hold if one read fails or returns a wrong bit, and the
 //! first if a sector becomes unreadable during the salvage, unless that leaves a range with a majority only through an older copy.
+//! All directories may need `--latest-directories` only to decide between two conflicting writes, and the salvage must say so.
 //! An incomplete range may be merged from several states, and must still show one history per key.
 
 use std::collections::BTreeSet;
@@ -15,12 +16,14 @@ use epochkv_storage::{MemoryFileSystem, ReadFault};
 use crate::batches::Batches;
 use crate::random::Random;
 use crate::simulation::Simulation;
-use crate::{Failure, FailureKind};
+use crate::{Failure, FailureKind, FaultKind};
 
 /// The probability of a salvage at each observation of the cluster.
 const SALVAGE_PROBABILITY: f64 = 0.02;
 /// The probability that one read of a salvage is faulty.
 const READ_FAULT_PROBABILITY: f64 = 0.5;
+/// The part of a defect that only `--latest-directories` removes, even with all directories.
+const UNDECIDED_CONFLICT: &str = "conflicting writes committed; pass --latest-directories";
 
 /// Checks that each applied write to `keys` in `store` has a version of its own, which its key has reached.
 fn check_single_history(
@@ -67,8 +70,15 @@ impl Simulation {
     /// Salvages the directories of the machines at `indexes`, and sometimes again with one faulty read.
     pub(crate) fn check_salvage(&mut self, indexes: &[usize]) -> Result<(), Failure> {
         let copy_directory = |&index: &usize| self.machines[index].disk.data.create_deep_copy();
-        let directories = Vec::from_iter(indexes.iter().map(copy_directory));
-        for SalvagedRange { description, .. } in self.salvage_copies(indexes, &directories, None)? {
+        let copy_directories = || Vec::from_iter(indexes.iter().map(copy_directory));
+        // An operator who restores two holders cannot state that no directory is an older copy.
+        let are_latest = !self.scenario.faults.contains(&FaultKind::HolderRollbacks);
+        if !are_latest && !self.has_lost_data() {
+            self.salvage_copies(indexes, &copy_directories(), true, None)?;
+        }
+        let directories = copy_directories();
+        let ranges = self.salvage_copies(indexes, &directories, are_latest, None)?;
+        for SalvagedRange { description, .. } in ranges {
             let is_complete = description.defect.is_none();
             let name = if is_complete { "sim_salvage_complete" } else { "sim_salvage_incomplete" };
             self.counters.add_count(name, 1);
@@ -83,12 +93,16 @@ impl Simulation {
             let wrong_bit = ReadFault::WrongBit(random.draw_bits());
             let fault = random.choose_item(&[ReadFault::Error, wrong_bit]);
             data.inject_read_fault(random.draw_uniform(0..=read_count - 1), fault);
-            self.salvage_copies(indexes, &directories, None)?;
+            self.salvage_copies(indexes, &directories, are_latest, None)?;
             data.inject_read_fault(random.draw_uniform(0..=read_count - 1), ReadFault::BadSector);
-            self.salvage_copies(indexes, &directories, Some(*faulty_index))?;
+            self.salvage_copies(indexes, &directories, are_latest, Some(*faulty_index))?;
             self.counters.add_count("sim_salvage_read_fault", 1);
         }
         Ok(())
+    }
+
+    fn has_lost_data(&self) -> bool {
+        self.machines.iter().any(|machine| machine.last_damage.is_some())
     }
 
     /// Salvages `directories`, the copies of those of the machines at `indexes`, and checks the result.
@@ -96,10 +110,9 @@ impl Simulation {
         &self,
         indexes: &[usize],
         directories: &[MemoryFileSystem],
+        are_latest: bool,
         bad_sector_index: Option<usize>,
     ) -> Result<Vec<SalvagedRange>, Failure> {
-        // An operator who restores two holders cannot state that no directory is an older copy.
-        let are_latest = !self.scenario.faults.contains(&crate::FaultKind::HolderRollbacks);
         let ranges = salvage_directories(directories, are_latest).map_err(|error| {
             self.create_failure(FailureKind::NodeError, format!("cannot salvage: {error}"))
         })?;
@@ -112,12 +125,14 @@ impl Simulation {
             let epoch = self.monitor.find_epoch(range);
             has_bad_sector && epoch.is_some_and(|epoch| self.needs_older_copy(epoch, &readable))
         };
-        let has_lost_data = self.machines.iter().any(|machine| machine.last_damage.is_some());
-        let is_whole = indexes.len() == self.machines.len() && !has_lost_data && !has_bad_sector;
-        self.check_salvaged_ranges(&ranges, is_whole, is_exempt).map_err(|message| {
-            let message = format!("the salvage of the machines {indexes:?}: {message}");
-            self.create_failure(FailureKind::History, message)
-        })?;
+        let is_whole =
+            indexes.len() == self.machines.len() && !self.has_lost_data() && !has_bad_sector;
+        self.check_salvaged_ranges(&ranges, is_whole, are_latest, is_exempt).map_err(
+            |message| {
+                let message = format!("the salvage of the machines {indexes:?}: {message}");
+                self.create_failure(FailureKind::History, message)
+            },
+        )?;
         Ok(ranges)
     }
 
@@ -125,13 +140,18 @@ impl Simulation {
         &self,
         ranges: &[SalvagedRange],
         is_whole: bool,
+        are_latest: bool,
         is_exempt: impl Fn(RangeId) -> bool,
     ) -> Result<(), String> {
         let (mut queues, mut complete_keys) = (SalvagedQueues::default(), KeySet::default());
         let mut intervals = Vec::new();
         for SalvagedRange { description, store, .. } in ranges {
             match &description.defect {
-                Some(defect) if is_whole => return Err(format!("it is incomplete: {defect}")),
+                Some(defect)
+                    if is_whole && (are_latest || !defect.contains(UNDECIDED_CONFLICT)) =>
+                {
+                    return Err(format!("it is incomplete: {defect}"));
+                }
                 Some(_) => {
                     check_single_history(&self.clients.batches, &description.intervals[0], store)?
                 }
@@ -152,6 +172,9 @@ impl Simulation {
             return Err(
                 "every range is complete, and the checksum shows a partial transaction".into()
             );
+        }
+        if incomplete_keys.is_empty() && !dependent_keys.is_empty() {
+            return Err(format!("every range is complete, and {dependent_keys:?} are dependent"));
         }
         let dependent_keys = dependent_keys.iter().map(|key| KeyInterval::from_key(key)).collect();
         let (exact_keys, mut items) =

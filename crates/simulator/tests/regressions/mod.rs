@@ -30,6 +30,7 @@ mod returning_members;
 mod salvage;
 mod scripts;
 mod slow_nodes_in_moves;
+mod small_backlog;
 mod splits;
 mod status_reports;
 mod switches;

@@ -2,7 +2,7 @@
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
-use epochkv_simulator::{Action, FileChange, NodeFault};
+use epochkv_simulator::{Action, FaultKind, FileChange, NodeFault, Scenario};
 
 use super::scripts::*;
 
@@ -28,8 +28,7 @@ fn salvage_combines_the_tails_of_leaderless_replicas() {
 
 /// Two conflicting writes have two votes each, and every node has rebooted since. Only `--latest-directories` excludes that
 /// one of them had a third vote.
-#[test]
-fn latest_directories_decide_between_conflicting_writes_after_a_power_loss() {
+fn create_undecided_conflict_scenario() -> Scenario {
     let script = [
         cut_links(START_MS, &[1, 2], &[3, 4, 5], 100),
         cut_links(START_MS, &[3, 4], &[1, 2, 5], 100),
@@ -37,9 +36,25 @@ fn latest_directories_decide_between_conflicting_writes_after_a_power_loss() {
         inject_fault(START_MS + 50, &[1, 2, 3, 4, 5], NodeFault::PowerLoss, 100),
         salvage_nodes(START_MS + 3_000, &[1, 2, 3, 4, 5]),
     ];
-    let counters = assert_passes(create_idle_scenario(PinnedProtocol::Dependency, &script));
+    create_idle_scenario(PinnedProtocol::Dependency, &script)
+}
+
+#[test]
+fn latest_directories_decide_between_conflicting_writes_after_a_power_loss() {
+    let counters = assert_passes(create_undecided_conflict_scenario());
     assert_eq!(counters.get_count("sim_disk_confirmed_for_undecidable_closing"), 5);
     assert_eq!(counters.get_count("sim_salvage_complete"), 1);
+}
+
+/// With this fault in its list, a scenario also salvages without the option. The interval keeps the fault from starting.
+#[test]
+fn salvage_of_all_directories_names_the_option_that_decides_between_conflicting_writes() {
+    let counters = assert_passes(Scenario {
+        faults: vec![FaultKind::HolderRollbacks],
+        fault_interval_us: u64::from(u32::MAX),
+        ..create_undecided_conflict_scenario()
+    });
+    assert_eq!(counters.get_count("sim_salvage_incomplete"), 1);
 }
 
 /// Node 2 commits a write with nodes 3 and 5, and returns to a copy from before its proposal. Nodes 1 and 4 have agreed

@@ -107,11 +107,21 @@ fn select_closing(
     check_quorum(epoch, reports.keys().copied().collect())?;
     let with_dropped_frame = list_members_with_dropped_frame(epoch, surveys);
     check_log_ends(epoch, &reports, with_dropped_frame, surveys)?;
-    let are_latest = are_latest && !has_origin_without_proposal(&reports, with_dropped_frame);
-    let may_lack_records = if are_latest { with_dropped_frame } else { epoch.get_all_members() };
-    Closing::from_stopped_members(epoch, &Vec::from_iter(reports), may_lack_records).ok_or_else(
-        || "the directories do not show which of two conflicting writes committed".into(),
-    )
+    let has_older_copy = has_origin_without_proposal(&reports, with_dropped_frame);
+    let reports = Vec::from_iter(reports);
+    let find_closing = |are_latest: bool| {
+        let is_trusted = are_latest && !has_older_copy;
+        let may_lack_records =
+            if is_trusted { with_dropped_frame } else { epoch.get_all_members() };
+        Closing::from_stopped_members(epoch, &reports, may_lack_records)
+    };
+    find_closing(are_latest).ok_or_else(|| {
+        let cause = "the directories do not show which of two conflicting writes committed";
+        match find_closing(true) {
+            Some(_) => format!("{cause}; pass --latest-directories if none is an older copy"),
+            None => cause.into(),
+        }
+    })
 }
 
 /// Returns whether one of `reports` has a proposal that its origin lacks, although that is not in `with_dropped_frame`. In
