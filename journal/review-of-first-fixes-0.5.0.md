@@ -36,14 +36,14 @@ No independent test has run the fix for the confirmations of proposers, the seco
 |---|---|---|
 | `restored_node_is_rejected_although_its_marker_was_restored_too` | Weaker: it bypassed a refusal that lost a write | As at 0.4.0 again; checked |
 | `conflict_under_once_continues_with_the_derived_id` | Lost the reply of a commit at version 5 | Covered again |
-| `REFUSAL` in `test_lua_library.py` | New since 0.4.0. Every case accepts `C stack overflow` without effect, although one needs it. | Open |
+| `REFUSAL` in `test_lua_library.py` | New since 0.4.0. Every case accepts `C stack overflow` without effect, although one needs it. | Only that case accepts it; not checked again |
 | Deadlines in `backup_chains.rs` and `snapshots.rs`; a deleted test of measurements; `pause_machine` | Weaker | The test is back, and both kinds of pause run; checked. A backup's deadline may still be later than its source's by a measured delay, so those two remain weaker. |
-| `catch_up_fills_disk.py`, `partial_rebuild_exhausts_disk.py` | Deleted without a replacement for their scenarios | Back. They no longer show their bug, but cannot fail. |
+| `catch_up_fills_disk.py`, `partial_rebuild_exhausts_disk.py` | Deleted without a replacement for their scenarios | Back, and they fail if their bug returns |
 | `dials.rs` | Exempts time probes, by design | Unchanged |
 | `joint_queues.rs` | Lost the parts of 0.4.0 | Covers both forms |
 | The size of a first cursor | Weaker: checked 600 ms later | Bounded at 110 bytes, where 0.4.0 had 30, so it remains weaker |
 | The simulator's check of skipped versions | Stricter than in 0.4.0, but it accepted two finds | Stricter again. It still counts faults on any node. |
-| Local reads in the model check and in `interactions/cluster.rs` | No longer cover the queue of quorum reads | Open |
+| Local reads in the model check and in `interactions/cluster.rs` | No longer cover the queue of quorum reads | The scripts run on both queues, and the model check uses that queue without a lease or proof; not checked again |
 | `Cluster::create_scenario` | Its warm-up made one assertion vacuous | Staggered as the tester proposed; not checked again |
 | The history checker's conversion of holds, and all others | As strict or stricter | |
 
@@ -90,7 +90,7 @@ No independent test has run the fix of two clock steps, the salvage of an origin
 | `transaction_chains.rs` | Weaker than its first form | The limits are back, except in `alignment_of_cancellations_*`, which keeps 350 and 2,000 ms; not checked again |
 | The majority that is cut off, in `transaction_overload.rs` | Not equivalent | The original is back beside it, and is still expected to fail: 1 of 4,202 bookings |
 | The other tests of `transaction_overload.rs` | Narrower: splits by load are off | Open |
-| `schedule.rs` | Weaker: 20 cycles after a pause, instead of one | Open |
+| `schedule.rs` | Weaker: 20 cycles after a pause, instead of one | It bounds every interval after the pause, and requires the base after 16 cycles. One cycle no longer holds, by design: a pause adds 3 ms meanwhile. |
 | The tests of go-redis 8 and ioredis 6 | Expected failures again, since their fix was undone | |
 | The test of a node with half of its CPU time | Loosened by its author before it was merged | An expected failure; not checked |
 | `.ci/setup/upgrade`, the simulator's `upgrade.rs` and `families/transactions.rs`, the deletion of `unknown_write_has_expired_id.py`, and all others | As strict | |

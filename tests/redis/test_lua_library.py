@@ -41,9 +41,10 @@ return describe({results, list}, 0)
 # The only reasons for which a generated call may be refused.
 REFUSAL = re.compile(
     rb"-ERR .*(malformed pattern|range of a 64-bit integer|max_unpack_count|max_script_|readonly"
-    rb"|is not supported|interval of 'random'|handler of 'xpcall'|nonexistent global"
-    rb"|C stack overflow).*no effect"
+    rb"|is not supported|interval of 'random'|handler of 'xpcall'|nonexistent global).*no effect"
 )
+# The reason for the one case that nests calls.
+STACK_REFUSAL = re.compile(rb"-ERR .*C stack overflow.*no effect")
 
 NUMBERS = "0 -0 1 2 3 5 6 9 -1 -2 -9 0.5 -0.5 1.9 2.5 -1.5 5.5 '2' '2.5' '0x2' 2^32+2 1-2^32 2^53"
 NUMBER_ARGUMENTS = NUMBERS.split()
@@ -116,9 +117,13 @@ NUL_COMMANDS = [
 
 
 def assert_same_or_no_effect(
-    subject: Connection, reference: Connection, prefix: str, expressions: list[str]
+    subject: Connection,
+    reference: Connection,
+    prefix: str,
+    expressions: list[str],
+    refusal: re.Pattern[bytes] = REFUSAL,
 ) -> list[str]:
-    """Evaluate `expressions` on both servers, and return those that epochkv has refused."""
+    """Evaluate `expressions` on both servers, and return those that get `refusal` from epochkv."""
     refused, differences = [], []
     for start in range(0, len(expressions), 50):
         batch = expressions[start : start + 50]
@@ -132,7 +137,7 @@ def assert_same_or_no_effect(
             reply, value = actual[2 * index : 2 * index + 2]
             expected_reply, expected_value = expected[2 * index : 2 * index + 2]
             is_same = reply == expected_reply or reply[:1] == expected_reply[:1] == b"-"
-            if REFUSAL.match(reply) and value == b"$-1\r\n":
+            if refusal.match(reply) and value == b"$-1\r\n":
                 refused.append(expression)
             elif not is_same or value != expected_value:
                 differences.append((expression, reply, value, expected_reply, expected_value))
@@ -207,10 +212,12 @@ def test_special_cases_are_equal_or_refused(
         *("pairs(math)", "next(_G)", "rawset(_G, 'a', 1)", "table.insert(math, 1)"),
         *("table.foreach(redis, type)", "getmetatable(string)", "(function() KEYS = 1 end)()"),
         *("redis.acl_check_cmd('get', 'a')", "string.dump(pack)", "unpack({}, 1, 7950)"),
-        *("math.random(0, 2^31 - 1)", "xpcall(error, error)", "pcall()", NESTED_GSUB % 250),
+        *("math.random(0, 2^31 - 1)", "xpcall(error, error)", "pcall()"),
     ]
     refused = assert_same_or_no_effect(subject, reference, prefix, supported + unsupported)
     assert refused == unsupported
+    too_deep = [NESTED_GSUB % 250]
+    assert assert_same_or_no_effect(subject, reference, prefix, too_deep, STACK_REFUSAL) == too_deep
 
 
 def test_number_arguments_are_equal(subject: Connection, reference: Connection) -> None:

@@ -115,6 +115,23 @@ fn merge_keeps_a_deletion_whose_tombstone_was_purged() {
     }
 }
 
+#[test]
+fn merge_keeps_a_key_from_a_later_image_over_a_write_that_the_replay_has_skipped() {
+    let put_value = |store: &mut Store, value: &'static str| {
+        execute_at(store, "slot", value, create_put(value, Condition::Always), NOW_S)
+    };
+    let mut intact = create_store(&[]);
+    let mut remnant = drop_chunk(&intact, 0);
+    assert_eq!(put_value(&mut intact, "first"), WriteStatus::Applied);
+    assert_eq!(put_value(&mut remnant, "first"), WriteStatus::IdExpired);
+    let mut donor = intact.clone();
+    put_value(&mut donor, "later");
+    donor.into_chunks(None).for_each(|chunk| remnant.load_chunk(&chunk).unwrap());
+    for stores in [[&remnant, &intact], [&intact, &remnant]] {
+        assert_eq!(merge_stores(stores).get(b"slot").value.unwrap(), "later");
+    }
+}
+
 fn merge_stores(stores: [&Store; 2]) -> Store {
     Store::merge_states(stores.map(|store| (store, NOW_S)), &KeyInterval::default())
 }

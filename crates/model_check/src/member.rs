@@ -165,7 +165,7 @@ impl Member {
                 host.outbox.push((peers.iter().take(1).collect(), Input::Ping));
             }
             Input::Read => {
-                replica.start_read(0, Some(READ_KEY_HASH), TIME_US, true, host);
+                replica.start_read(0, Some(READ_KEY_HASH), TIME_US, host.lease.is_some(), host);
                 host.outbox.push((peers, Input::Ping));
             }
             Input::AdvanceClock(timestamp) => {

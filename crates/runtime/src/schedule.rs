@@ -278,10 +278,16 @@ mod tests {
 
     #[test]
     fn interval_returns_to_its_base_after_a_load_or_a_pause() {
-        let after_load = [[9_000; 100], [500; 100]].concat();
-        let after_pause = [&[500; 100][..], &[3_000_000], &[500; 20]].concat();
-        for times_us in [after_load, after_pause] {
-            assert_eq!(find_interval_after_us(Schedule::new(12_000), &times_us), BASE_INTERVAL_US);
+        let find_interval_us =
+            |parts: &[&[u64]]| find_interval_after_us(Schedule::new(12_000), &parts.concat());
+        assert_eq!(find_interval_us(&[&[9_000; 100], &[500; 100]]), BASE_INTERVAL_US);
+        // A pause reaches only the first stage of the growth, and only for the cycles that the mean covers.
+        for cycle_count in 0..=MEAN_CYCLE_COUNT as usize {
+            let interval_us =
+                find_interval_us(&[&[500; 100], &[3_000_000], &vec![500; cycle_count]]);
+            let is_recent = cycle_count < MEAN_CYCLE_COUNT as usize;
+            let max_interval_us = if is_recent { 9_000 } else { BASE_INTERVAL_US };
+            assert!(interval_us <= max_interval_us, "{interval_us} at cycle_count {cycle_count}");
         }
     }
 

@@ -31,6 +31,8 @@ const MEMBER_COUNT: MemberIndex = 3;
 
 #[derive(Default)]
 pub struct Cluster {
+    /// Selects the queue of the reads. No member has a lease or a proof, so both queues must give the same output.
+    pub may_use_clocks: bool,
     members: Vec<(Replica, ScriptHost)>,
     links: BTreeMap<(MemberIndex, MemberIndex), Vec<Message>>,
     output: String,
@@ -53,9 +55,12 @@ impl Runner for Cluster {
                     host.events.extend(result.err().map(|refusal| format!("refuses: {refusal:?}")));
                 });
             }
-            ("read", [member]) => self.run_step(member.parse()?, |replica, host| {
-                replica.start_read(0, Some(0), host.time_us, true, host)
-            }),
+            ("read", [member]) => {
+                let may_use_clocks = self.may_use_clocks;
+                self.run_step(member.parse()?, |replica, host| {
+                    replica.start_read(0, Some(0), host.time_us, may_use_clocks, host)
+                });
+            }
             ("sync", [member]) => self.run_step(member.parse()?, |_, host| host.sync_records()),
             ("deliver", [sender, receiver]) => {
                 self.deliver_messages(sender.parse()?, receiver.parse()?)

@@ -10,6 +10,11 @@ fn scripts_give_their_recorded_output() {
     let paths: Vec<_> = std::fs::read_dir("tests/interactions/scripts").unwrap().collect();
     assert!(!paths.is_empty());
     for path in paths {
-        goldenscript::run(&mut cluster::Cluster::default(), path.unwrap().path()).unwrap();
+        let path = path.unwrap().path();
+        for may_use_clocks in [false, true] {
+            let mut cluster = cluster::Cluster::default();
+            cluster.may_use_clocks = may_use_clocks;
+            goldenscript::run(&mut cluster, &path).unwrap();
+        }
     }
 }
