@@ -447,6 +447,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`salvage` used a foreign file, ignored intact ones, and stopped at a file's error](salvage/salvage-sources.md) | Fixed |
 | C | [A damaged snapshot made a start need memory quadratic in a split's parts](salvage/salvage-start-quadratic-memory.md) | Fixed |
 | C | [A salvage needed CPU time quadratic in a split's parts](salvage/salvage-merge-cpu-time.md) | Fixed |
+| C | [A salvage of all intact directories had status 1, and named no remedy](salvage/salvage-names-no-remedy.md) | Fixed |
 | C | [With one directory missing, `salvage` lists too few keys](salvage/salvage-hides-partial-transactions.md) | Fixed |
 | C | [`salvage` calls an intact bare majority of an earlier release incomplete](salvage/salvage-rejects-intact-old-majority.md) | Open at 0.3.0 |
 | C | [`salvage` exited with 1 although it had written no backup](salvage/salvage-status-without-backup.md) | Fixed |
@@ -516,7 +517,9 @@ A state "at 0.3.0" has not been updated since that release;
 | D | [A test took a forwarded read for a lease read](tests/lease-test-takes-forward-for-lease.md) | Fixed |
 | D | [The audit missed a commit below a majority](tests/audit-misses-a-small-quorum.md) | Fixed |
 | D | [The large-switch tests fail on a busy machine](tests/large-switch-tests-intermittent.md) | Fixed |
+| D | [The scripts of the known issues could not fail](tests/known-issue-scripts-cannot-fail.md) | Fixed |
 | D | [The simulator's operator declared an intact disk restored](tests/simulator-recounts-repaired-damage.md) | Fixed |
+| D | [Three checks of the simulator demanded more than the product promises](tests/simulator-demands-more-than-promised.md) | Fixed |
 
 ## transactions
 
