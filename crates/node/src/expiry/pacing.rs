@@ -52,6 +52,8 @@ pub(super) struct HoldPacing {
     /// The expiries that have finished since the limit was adapted.
     finished_count: usize,
     limit: f64,
+    /// The last run left holds waiting. Otherwise their expiries do not show that the cluster could take more.
+    is_limiting: bool,
     /// The holds that were added in the current interval, and in the two before it.
     due_counts: [usize; 3],
     counted_since_us: u64,
@@ -104,7 +106,8 @@ impl HoldPacing {
         let target_ms = TARGET_DELAY_MS + TARGET_INCREASE_MS_PER_S * late_ms as f64 / 1e3;
         let headroom = 1.0 - f64::from(load.delay_ms) / target_ms;
         // The delay stays low until the node is nearly saturated, so a small one already slows the growth.
-        let change = (MAX_INCREASE * headroom * headroom.abs()).max(-MAX_DECREASE);
+        let max_change = if self.is_limiting { MAX_INCREASE } else { 0.0 };
+        let change = (MAX_INCREASE * headroom * headroom.abs()).clamp(-MAX_DECREASE, max_change);
         self.limit = (self.limit + change * finished_count as f64).max(MIN_LIMIT);
         let limit = required_limit.max(self.limit as usize);
         let interval_us = last_run_us.map_or(0, |last_us| now_us - last_us);
@@ -114,6 +117,7 @@ impl HoldPacing {
         let holds =
             Vec::from_iter(self.waiting.drain(..room.min(max_count).min(self.waiting.len())));
         self.in_flight.extend(holds.iter().map(|(_, entry)| (entry.clone(), now_us)));
+        self.is_limiting = !self.waiting.is_empty();
         holds
     }
 }
@@ -151,6 +155,26 @@ mod tests {
         for run_interval_us in [10_000, 100_000] {
             assert_eq!(count_waiting_holds(125, [6_000_000; 2], run_interval_us), 0);
         }
+    }
+
+    #[test]
+    fn single_expiries_do_not_raise_the_limit_for_a_later_burst() {
+        let count_started_holds = |single_count: u64| {
+            let (mut pacing, load) =
+                (HoldPacing::default(), ClientLoad { delay_ms: 0, hold_request_count: 0 });
+            let mut run_expiries = |now_ms: u64, due_count: u64| {
+                for index in 0..due_count {
+                    let key = index.to_string().into();
+                    pacing.add_hold(RangeId(1), ExpiringKey { deadline_ms: now_ms, key });
+                }
+                let holds = pacing.take_holds(usize::MAX, load, now_ms, now_ms * 1000);
+                holds.iter().for_each(|(_, entry)| pacing.finish_hold(entry, true));
+                holds.len()
+            };
+            (0..single_count).for_each(|index| assert_eq!(run_expiries(index * 1000, 1), 1));
+            run_expiries(single_count * 1000, 100_000)
+        };
+        assert_eq!(count_started_holds(50_000), count_started_holds(1));
     }
 
     #[test]
