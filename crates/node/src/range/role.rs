@@ -159,6 +159,12 @@ impl Range {
         }
     }
 
+    /// Returns whether this replica is a member that neither votes nor has caught up with a donor, so that it may lack data.
+    pub fn may_lack_data(&self) -> bool {
+        matches!(self.data.role, Role::Unnamed | Role::Restarted | Role::Copy | Role::LateCopy(_))
+            && !self.data.supervision.is_caught_up
+    }
+
     /// Returns whether a copy of the same epoch may replace this log: it holds no vote that must survive.
     ///
     /// A write is on members 1, 2 and 3. If member 3 took a copy from member 4, the reports of 3, 4 and 5 would drop it.

@@ -11,8 +11,9 @@ pub(crate) struct RangeTotals {
     pub voting_count: u64,
     /// The members whose epoch does not name the running boot, and those that are cut off.
     pub unready_count: u64,
-    /// Their part of `data_bytes`.
-    pub unready_bytes: u64,
+    /// The replicas for which [`Range::may_lack_data`] holds, and their part of `data_bytes`.
+    pub behind_count: u64,
+    pub behind_bytes: u64,
     /// The replicas for which [`Range::is_stalled`] holds.
     pub stalled_count: u64,
     /// The replicas for which [`Range::awaits_disk_confirmation`] holds.
@@ -45,7 +46,8 @@ impl RangeTotals {
             replica_count: 1,
             voting_count: range.replica.is_voting().into(),
             unready_count: range.is_unready().into(),
-            unready_bytes: if range.is_unready() { memory.stored_bytes } else { 0 },
+            behind_count: range.may_lack_data().into(),
+            behind_bytes: if range.may_lack_data() { memory.stored_bytes } else { 0 },
             stalled_count: range.is_stalled().into(),
             unverified_count: range.awaits_disk_confirmation().into(),
             fenced_count: range.data.has_fenced_keys.into(),
@@ -71,7 +73,8 @@ impl RangeTotals {
             replica_count: replace(|terms| terms.replica_count),
             voting_count: replace(|terms| terms.voting_count),
             unready_count: replace(|terms| terms.unready_count),
-            unready_bytes: replace(|terms| terms.unready_bytes),
+            behind_count: replace(|terms| terms.behind_count),
+            behind_bytes: replace(|terms| terms.behind_bytes),
             stalled_count: replace(|terms| terms.stalled_count),
             unverified_count: replace(|terms| terms.unverified_count),
             fenced_count: replace(|terms| terms.fenced_count),

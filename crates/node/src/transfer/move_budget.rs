@@ -14,12 +14,18 @@ use crate::range::RangeTable;
 
 /// The share of `max_data_bytes` that automatic moves may fill, in percent. The rest stays for writes.
 const MAX_AUTOMATIC_PERCENT: u64 = 90;
+/// After this time without a change of their count, the ranges that the node has yet to fetch delay no move. They may have
+/// no donor.
+const OWN_COPIES_TIMEOUT_US: u64 = 30_000_000;
 const WARNING_INTERVAL_US: u64 = 60_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct MoveBudget {
     /// The sizes of the admitted replicas that have not arrived yet.
     reserved_bytes: BTreeMap<RangeId, u64>,
+    /// The count of own ranges that the node had yet to fetch at the last offer, and since when.
+    own_copy_count: u64,
+    own_copy_count_since_us: u64,
     next_warning_us: u64,
 }
 
@@ -57,6 +63,14 @@ fn is_within_data_limit(
 }
 
 impl MoveBudget {
+    /// Returns `count`, or 0 if it has not changed for [`OWN_COPIES_TIMEOUT_US`].
+    fn track_own_copies(&mut self, count: u64, now_us: u64) -> u64 {
+        if std::mem::replace(&mut self.own_copy_count, count) != count {
+            self.own_copy_count_since_us = now_us;
+        }
+        if now_us < self.own_copy_count_since_us + OWN_COPIES_TIMEOUT_US { count } else { 0 }
+    }
+
     /// Returns whether the range of `offer` may move here, and then reserves its size.
     /// `is_catching_up` tells which ranges the node still fetches.
     ///
@@ -78,10 +92,11 @@ impl MoveBudget {
             return true;
         }
         let totals = ranges.get_totals();
-        let expected_bytes =
-            (totals.unready_count + missing_count as u64).saturating_mul(range_bytes);
+        let fetched_count = self
+            .track_own_copies(totals.behind_count + missing_count as u64, context.get_time_us());
+        let expected_bytes = fetched_count.saturating_mul(range_bytes);
         let stored_bytes = (totals.data_bytes + self.reserved_bytes.values().sum::<u64>())
-            .saturating_add(expected_bytes.saturating_sub(totals.unready_bytes));
+            .saturating_add(expected_bytes.saturating_sub(totals.behind_bytes));
         let machine_limit_bytes = match epoch.range {
             RangeId::CONFIGURATION => u64::MAX,
             _ => context.get_capacity().get_machine_limit_bytes(),

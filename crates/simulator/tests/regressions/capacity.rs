@@ -300,6 +300,37 @@ fn repair_does_not_fill_a_target_that_is_being_rebuilt() {
     assert_passes(create_scenario(10, 30_000, &script));
 }
 
+/// One range of node 1 has 400 kB, and the others are empty. Node 6 has room for it, but not for one such range per own range.
+/// `faults` keep it out of those.
+fn assert_repair_ends_beside_stalled_ranges(faults: Script, end_ms: u64) {
+    let first_epochs = run_passing_scenario(create_scenario(10, 7_000, &[])).recorded_epochs;
+    let index = first_epochs.iter().position(|epoch| epoch.find_member(NodeId(1)).is_some());
+    let key = format_key(index.expect("node 1 has a replica"));
+    let script = [
+        send_put(6_000, 2, key.leak(), 400_000),
+        set_data_limit(7_000, 6, 1_550_000, 100),
+        faults,
+        create_script(14_000, Action::DeclareLost(NodeId(1))),
+        create_script(end_ms, Action::CheckStatus(NodeId(6), |status| status.data_bytes > 400_000)),
+    ];
+    assert_passes(create_scenario(10, end_ms, &script));
+}
+
+#[test]
+fn repair_does_not_wait_for_ranges_in_which_its_target_is_cut_off() {
+    assert_repair_ends_beside_stalled_ranges(
+        cut_links(11_000, &[7, 8, 9, 10], &[6], 14_000),
+        24_000,
+    );
+}
+
+#[test]
+fn repair_waits_only_briefly_for_ranges_that_its_target_cannot_fetch() {
+    let cut = cut_links(11_000, &[7, 8, 9, 10], &[6], 110_000);
+    let wipe = inject_fault(11_000, &[6], NodeFault::Wipe, 100);
+    assert_repair_ends_beside_stalled_ranges([cut, wipe].concat(), 120_000);
+}
+
 #[test]
 fn node_that_stays_slow_is_replaced() {
     let stall_node = |time_ms| {
