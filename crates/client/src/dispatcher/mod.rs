@@ -356,8 +356,8 @@ impl Dispatcher {
 
     /// Suspects the node `index`, whose check has failed, and hedges the requests that wait only for it.
     ///
-    /// That costs no budget, which is smaller than the requests of a failed region. Instead a request gets only one such
-    /// hedge, and only to a node with capacity. The others keep their timers.
+    /// These hedges have their own budget, since that of retries is smaller than the requests of a failed region. A request
+    /// gets only one, and only to a node with capacity. The others keep their timers.
     fn hedge_outstanding_requests(&mut self, index: ConnectionIndex) {
         if self.router.connections[index].has_large_transfer(self.now) {
             return;
@@ -368,6 +368,7 @@ impl Dispatcher {
                 && let Some(next) = self.choose_connection(tag)
                 && !self.router.connections[next].is_suspected()
                 && self.router.connections[next].has_capacity(self.now)
+                && (!self.connector.options.sheds_load || self.retry_budget.take_failover())
             {
                 self.queue_attempt(tag, Some(next));
             }

@@ -138,6 +138,21 @@ fn failed_check_hedges_each_request_once_without_budget() {
 }
 
 #[test]
+fn failed_check_hedges_only_a_part_of_a_burst_without_results() {
+    let mut harness = Harness::new();
+    let burst_count = 3 * retry_budget::MAX_RETRY_COUNT as usize;
+    (0..burst_count).for_each(|_| harness.submit(create_write()));
+    let count_queued = |harness: &Harness| {
+        Vec::from_iter(harness.dispatcher.router.connections.iter().map(|item| item.queue.len()))
+    };
+    let first_counts = count_queued(&harness);
+    let index = usize::from(first_counts[1] > first_counts[0]);
+    harness.dispatcher.handle_event(Event::CheckFailed(index));
+    let hedge_count = count_queued(&harness)[1 - index] - first_counts[1 - index];
+    assert_eq!(hedge_count, retry_budget::MAX_RETRY_COUNT as usize);
+}
+
+#[test]
 fn failed_check_behind_a_large_request_is_ignored() {
     let mut harness = Harness::new();
     let value = vec![0; MAX_HEDGED_WRITE_SIZE].into();
