@@ -69,14 +69,19 @@ async fn script_that_tests_a_key_twice_across_its_expiry_gets_one_answer() {
                   redis.call('SET', KEYS[2], first) return {first, redis.call('EXISTS', KEYS[1])}";
     let cluster = TestCluster::start(create_options(3, &[])).await;
     let mut client = connect_node(&cluster, NodeId(2));
-    client.assert_replies(&[("SET a 1 PX 1000", "+OK")]);
-    let mut replies = Vec::new();
-    wait_until("the key has expired", || {
-        replies.push(client.execute(&["EVAL", source, "2", "a", "b"]));
-        replies.last().unwrap() != "*2 :1 :1"
+    // On a slow machine the key can expire before the first script, and the scripts must run across the expiry.
+    let has_crossed_expiry = [1_000, 4_000, 16_000].into_iter().any(|ttl_ms| {
+        client.assert_replies(&[(&format!("SET a 1 PX {ttl_ms}"), "+OK")]);
+        let mut replies = Vec::new();
+        wait_until("the key has expired", || {
+            replies.push(client.execute(&["EVAL", source, "2", "a", "b"]));
+            replies.last().unwrap() != "*2 :1 :1"
+        });
+        assert_eq!(replies.last().unwrap(), "*2 :0 :0", "{replies:?}");
+        client.assert_replies(&[("GET b", "0")]);
+        replies.len() > 1
     });
-    assert!(replies.len() > 1 && replies.last().unwrap() == "*2 :0 :0", "{replies:?}");
-    client.assert_replies(&[("GET b", "0")]);
+    assert!(has_crossed_expiry, "the key expired before the first script with each ttl_ms");
     cluster.verify_replicas().await;
 }
 
