@@ -67,6 +67,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [With tokens, an endpoint of another cluster failed every request](clients/foreign-endpoint-token.md) | Fixed |
 | C | [A Python client with a prefix token never returned to its first endpoint](clients/python-prefix-token-never-returns.md) | Fixed |
 | C | [A Python process aborts if its first call has under four free file descriptors](clients/python-first-call-aborts-at-descriptor-limit.md) | Open at 0.3.0 |
+| C | [A failed check repeated a whole burst at another node](clients/failed-check-repeats-burst.md) | Fixed after 0.4.0 |
 | C | [A float lifetime made permanent request IDs](clients/python-float-lifetime.md) | Fixed |
 | C | [A refusal blamed a missing majority although the range had one](clients/unavailable-message.md) | Fixed |
 | C | [A signal during a write lost its generated request ID](clients/signal-loses-request-id.md) | Fixed |
@@ -162,6 +163,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [After a brief backward step of the clocks, earlier locks outlive their TTL](expiry/reverted-backward-step-delays-expiry.md) | Open |
 | B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
 | C | [A mass expiry failed bookings, and the expiries of a rush fell behind](expiry/hold-expiries-fail-bookings-or-lag.md) | Partly fixed after 0.4.0 |
+| C | [Single expiries disabled the pacing of a later mass expiry](expiry/single-expiries-disable-pacing.md) | Fixed after 0.4.0 |
 
 ## import-export
 
