@@ -288,6 +288,7 @@ impl NodeClient {
             keeps_id_sets: true,
             knows_queues: true,
             knows_version_6: true,
+            joins_queue_chunks: true,
             ..Default::default()
         };
         match query {
@@ -306,6 +307,12 @@ impl NodeClient {
             );
             return Err(Refusal::new(crate::RefusalReason::Unavailable, message).into());
         }
+        let (mut queues, mut has_more_queues) = (Vec::from(header.queues), header.has_more_queues);
+        while has_more_queues {
+            let chunk = receive_chunk(&mut chunks, timeout).await?;
+            queues.extend_from_slice(&chunk.queues);
+            has_more_queues = chunk.has_more_queues;
+        }
         Ok(BackupStream {
             epoch: decode_json(&header.epoch)?,
             version_floor: header.version_floor,
@@ -316,7 +323,7 @@ impl NodeClient {
             selection_stats: proto::decode_optional_json(&header.selection_stats)?,
             has_queues: header.has_queues,
             is_delta: header.is_delta,
-            queues: header.queues,
+            queues,
             chunks,
             timeout,
         })
@@ -379,7 +386,7 @@ pub struct BackupStream {
     pub has_queues: bool,
     /// Whether the items are only the changes that a [`CopyQuery::Snapshot`] has asked for.
     pub is_delta: bool,
-    queues: bytes::Bytes,
+    queues: Vec<u8>,
     chunks: Streaming<proto::BackupChunk>,
     timeout: Duration,
 }

@@ -6,17 +6,20 @@ use std::time::Duration;
 use epochkv_client::proto::{BackupChunk, BackupRequest, decode_optional_json, encode_json};
 use epochkv_client::{Refusal, RefusalReason, get_unix_ms};
 use epochkv_consensus::{ProtocolKind, RangeId};
-use epochkv_kv::{BackupItem, RecordSelection, SelectionQuery, SnapshotQuery, Store};
+use epochkv_kv::{SelectionQuery, SnapshotQuery, Store};
 use epochkv_node::{ClusterVersion, CopyRequest, RangeCopy, Request, Response};
 use epochkv_runtime::NodeHandle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::Status;
 
-const CHUNK_SIZE: usize = 128 << 10;
+use super::copy_encoder::{CHUNK_SIZE, CopyEncoder, create_header};
+
 const MAX_COPY_BYTES: u64 = 512 << 20;
-/// The most copies that are encoded into memory at a time, before their size is known.
+/// The most copies that are measured and encoded into memory at a time.
 const MAX_BUFFERING_COUNT: usize = 2;
+/// The count of chunks that are encoded before a copy has a reservation, so that a small delta takes only one scan.
+const MAX_UNRESERVED_CHUNK_COUNT: usize = 8;
 /// The time after which a client that does not read loses its copy, which holds memory.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// How far expiry may be ahead of this node's clock without a jump of the clocks.
@@ -25,6 +28,7 @@ const MAX_EXPIRY_LEAD_S: u64 = 30;
 pub type ChunkStream = ReceiverStream<Result<BackupChunk, Status>>;
 
 /// Bounds the total size of the copies that are being sent. Each keeps the pages that later writes replace.
+#[derive(Clone)]
 pub struct CopyBudget {
     /// One permit per KiB.
     permits: Arc<Semaphore>,
@@ -40,14 +44,6 @@ impl CopyBudget {
             permit_count,
             buffering_permits: Arc::new(Semaphore::new(MAX_BUFFERING_COUNT)),
         }
-    }
-
-    fn reserve_store(&self, store: &Store) -> Result<OwnedSemaphorePermit, Refusal> {
-        let stats = store.get_stats();
-        let queue_bytes = store.get_unsettled_bytes();
-        self.reserve_bytes(
-            stats.data_bytes + stats.tombstone_bytes + queue_bytes + CHUNK_SIZE as u64,
-        )
     }
 
     /// A `size` above the budget takes all of it.
@@ -91,10 +87,10 @@ pub async fn start_backup(
     {
         let copy = request_copy(has_requests).await?;
         check_restore_has_finished(&copy, Some(query))?;
-        return send_buffered_copy(copy, query.clone(), budget).await;
+        return send_changes(copy, query.clone(), request.joins_queue_chunks, budget.clone()).await;
     }
     let mut copy = request_copy(false).await?;
-    let permit = budget.reserve_store(&copy.store)?;
+    let permit = budget.reserve_bytes(get_retained_bytes(&copy.store))?;
     if let Some(selection) = selection {
         return Ok(send_statistics(copy, selection, permit));
     }
@@ -109,15 +105,23 @@ pub async fn start_backup(
         )));
     }
     let task = tokio::task::spawn_blocking(move || {
-        (create_snapshot_header(&copy, query.as_ref()), copy, query, permit)
+        (CopyEncoder::new(copy, query, request.joins_queue_chunks), permit)
     });
-    let (header, copy, query, permit) = task.await.expect("the encoding does not panic");
+    let (encoder, permit) = task.await.expect("the encoding does not panic");
+    Ok(send_copy(encoder, permit))
+}
+
+/// Returns the memory that a clone of `store` keeps if later writes replace all its pages.
+fn get_retained_bytes(store: &Store) -> u64 {
+    let stats = store.get_stats();
+    stats.data_bytes + stats.tombstone_bytes + store.get_unsettled_bytes() + CHUNK_SIZE as u64
+}
+
+/// Encodes each chunk when the client has room for it. The `permit` must cover the whole store.
+fn send_copy(encoder: CopyEncoder, permit: OwnedSemaphorePermit) -> ChunkStream {
     let (sender, receiver) = mpsc::channel(1);
-    tokio::spawn(async move {
-        let items = iter_items(&copy, query.as_ref());
-        send_chunks(iter_chunks(header, items), sender, permit).await
-    });
-    Ok(ReceiverStream::new(receiver))
+    tokio::spawn(async move { send_chunks(encoder.iter_chunks(), sender, permit).await });
+    ReceiverStream::new(receiver)
 }
 
 /// Refuses a client of an earlier release, unless it exports a range that has never had a transaction.
@@ -173,27 +177,39 @@ fn send_statistics(
     ReceiverStream::new(receiver)
 }
 
-/// Encodes a summary or a delta at once, and drops `copy`. So only the changes count toward the budget, and a snapshot can
-/// open the copies of all ranges together.
-async fn send_buffered_copy(
+/// Sends a summary or a delta. If that is smaller than the store, it is encoded at once, and `copy` is dropped. So only the
+/// changes count toward the budget, and a snapshot can open the copies of all ranges together.
+async fn send_changes(
     copy: RangeCopy,
     mut query: SnapshotQuery,
-    budget: &CopyBudget,
+    splits_queues: bool,
+    budget: CopyBudget,
 ) -> Result<ChunkStream, Refusal> {
     if let Some(records) = &mut query.records {
         records.since_s.take_if(|since_s| !copy.store.can_export_since(*since_s));
     }
     let buffering_permit = budget.buffering_permits.clone().acquire_owned().await;
     let task = tokio::task::spawn_blocking(move || {
-        let header = create_snapshot_header(&copy, Some(&query));
-        let chunks = iter_chunks(header, iter_items(&copy, Some(&query)));
-        (Vec::from_iter(chunks), buffering_permit)
+        let _buffering_permit = buffering_permit;
+        let retained_bytes = get_retained_bytes(&copy.store);
+        let encoder = CopyEncoder::new(copy, Some(query), splits_queues);
+        let mut remaining_chunks = encoder.iter_chunks();
+        let mut chunks = Vec::from_iter(remaining_chunks.by_ref().take(MAX_UNRESERVED_CHUNK_COUNT));
+        let size = match chunks.last().is_some_and(|chunk| chunk.is_last) {
+            true => chunks.iter().map(|chunk| chunk.items.len() + chunk.queues.len()).sum(),
+            false => encoder.measure_size(),
+        } as u64;
+        let permit = budget.reserve_bytes(size.min(retained_bytes))?;
+        if size > retained_bytes {
+            drop(remaining_chunks);
+            return Ok(send_copy(encoder, permit));
+        }
+        chunks.extend(remaining_chunks);
+        let (sender, receiver) = mpsc::channel(1);
+        tokio::spawn(send_chunks(chunks.into_iter(), sender, permit));
+        Ok(ReceiverStream::new(receiver))
     });
-    let (chunks, _buffering_permit) = task.await.expect("the encoding does not panic");
-    let size: usize = chunks.iter().map(|chunk| chunk.items.len() + chunk.queues.len()).sum();
-    let (sender, receiver) = mpsc::channel(1);
-    tokio::spawn(send_chunks(chunks.into_iter(), sender, budget.reserve_bytes(size as u64)?));
-    Ok(ReceiverStream::new(receiver))
+    task.await.expect("the encoding does not panic")
 }
 
 async fn send_chunks(
@@ -238,72 +254,4 @@ fn needs_id_sets(RangeCopy { store, horizon_s, .. }: &RangeCopy) -> bool {
     let limit_s = u32::try_from(get_unix_ms() / 1000 + MAX_EXPIRY_LEAD_S).unwrap_or(u32::MAX);
     !store.get_removed_ids().is_empty()
         || store.find_expired_ids(*horizon_s).is_some_and(|ids| ids.has_expiry_from(limit_s))
-}
-
-fn create_header(RangeCopy { epoch, store, horizon_s, .. }: &RangeCopy) -> BackupChunk {
-    let removed_ids = Some(store.export_removed_ids(&epoch.interval)).filter(|ids| !ids.is_empty());
-    BackupChunk {
-        epoch: encode_json(epoch),
-        version_floor: store.get_version_floor(),
-        restored_version_floor: store.get_restored_version_floor(),
-        is_confirmed: true,
-        has_queues: store.iter_queued_keys().next().is_some(),
-        removed_ids: removed_ids.as_ref().map(encode_json).unwrap_or_default(),
-        reopened_keys: encode_json(&store.export_reopened_keys(&epoch.interval)),
-        expired_ids: store
-            .find_expired_ids(*horizon_s)
-            .as_ref()
-            .map(encode_json)
-            .unwrap_or_default(),
-        ..Default::default()
-    }
-}
-
-fn create_snapshot_header(copy: &RangeCopy, query: Option<&SnapshotQuery>) -> BackupChunk {
-    let Some(SnapshotQuery { keys, records }) = query else { return create_header(copy) };
-    let queues = match records {
-        Some(_) => {
-            let mut queues = copy.store.copy_queues(keys);
-            let queued_keys = queues.queues.iter().map(|(key, _)| key);
-            queues.measured_ends = copy.measured_ends.select_keys(queued_keys);
-            postcard::to_extend(&queues, Vec::new())
-        }
-        None => postcard::to_extend(&copy.store.summarize_queues(keys), Vec::new()),
-    };
-    BackupChunk {
-        queues: queues.expect("encoding to a Vec cannot fail").into(),
-        is_delta: matches!(records, Some(RecordSelection { since_s: Some(_), .. })),
-        ..create_header(copy)
-    }
-}
-
-fn iter_items<'a>(
-    RangeCopy { store, measured_ends, .. }: &'a RangeCopy,
-    query: Option<&'a SnapshotQuery>,
-) -> impl Iterator<Item = BackupItem> + Send + 'a {
-    let items: Box<dyn Iterator<Item = BackupItem> + Send> = match query {
-        Some(SnapshotQuery { keys, records: Some(records) }) => {
-            store.iter_selected_items(keys, *records)
-        }
-        Some(SnapshotQuery { records: None, .. }) => Box::new(std::iter::empty()),
-        None => Box::new(store.iter_backup_items()),
-    };
-    items.map(|item| measured_ends.correct_item(item))
-}
-
-fn iter_chunks(
-    header: BackupChunk,
-    mut items: impl Iterator<Item = BackupItem>,
-) -> impl Iterator<Item = BackupChunk> {
-    let item_chunks = std::iter::from_fn(move || {
-        let mut encoded = Vec::new();
-        while encoded.len() < CHUNK_SIZE
-            && let Some(item) = items.next()
-        {
-            item.encode_item(&mut encoded);
-        }
-        (!encoded.is_empty()).then(|| BackupChunk { items: encoded.into(), ..Default::default() })
-    });
-    let trailer = BackupChunk { is_last: true, ..Default::default() };
-    std::iter::once(header).chain(item_chunks).chain([trailer])
 }

@@ -9,6 +9,7 @@ mod admin;
 mod backup;
 mod budget;
 mod call_input;
+mod copy_encoder;
 mod data;
 mod deadline;
 mod health;

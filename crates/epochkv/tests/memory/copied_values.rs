@@ -27,11 +27,11 @@ fn create_get(key: impl Into<Bytes>) -> Step {
     Step::Get(proto::GetRequest { key: key.into() })
 }
 
-fn create_put(key: impl Into<Bytes>, size: usize) -> proto::PutRequest {
+pub fn create_put(key: impl Into<Bytes>, size: usize) -> proto::PutRequest {
     proto::PutRequest { key: key.into(), value: create_value(size), ..Default::default() }
 }
 
-fn create_transaction(request_id: Bytes, steps: impl IntoIterator<Item = Step>) -> Operation {
+pub fn create_transaction(request_id: Bytes, steps: impl IntoIterator<Item = Step>) -> Operation {
     let operations = (steps.into_iter())
         .map(|step| proto::TransactionOperation { kind: Some(step), ..Default::default() });
     let operations = operations.collect();
@@ -45,7 +45,7 @@ fn create_update(size: usize) -> Operation {
     create_transaction(create_id(60), [create_put(KEY, size), create_put("log", 1)].map(Step::Put))
 }
 
-async fn execute_batch(
+pub async fn execute_batch(
     cluster: &LocalCluster,
     operations: impl IntoIterator<Item = Operation>,
 ) -> Vec<Outcome> {

@@ -1,5 +1,6 @@
 //! Legal requests that press on the memory of node processes. See `docs/operate/memory.md`.
 
+mod backups;
 mod buffers;
 mod copied_values;
 mod listings;

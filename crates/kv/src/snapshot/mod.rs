@@ -11,6 +11,7 @@ mod evaluation;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::once;
 
 use bytes::Bytes;
 use epochkv_types::KeyInterval;
@@ -61,6 +62,23 @@ pub struct QueueCopy {
     /// The ends of the durations on the keys of `queues`.
     #[serde(deserialize_with = "MeasuredEnds::decode_if_present")]
     pub measured_ends: MeasuredEnds,
+}
+
+impl QueueCopy {
+    /// Iterates over consecutive parts of the postcard encoding. Each has at most one key's state or one entry.
+    pub fn iter_encoded_parts(&self) -> impl Iterator<Item = Vec<u8>> + '_ {
+        fn encode_part(part: &impl Serialize) -> Vec<u8> {
+            postcard::to_extend(part, Vec::new()).expect("encoding to a Vec cannot fail")
+        }
+        let Self { progress, queues, next_since_s, measured_ends } = self;
+        // Postcard concatenates the fields of a structure, and precedes a sequence by its length.
+        let queue_parts = queues.iter().flat_map(|(key, KeyQueue { state, entries })| {
+            once(encode_part(&(key, state, entries.len()))).chain(entries.iter().map(encode_part))
+        });
+        once(encode_part(&(progress, queues.len())))
+            .chain(queue_parts)
+            .chain(once(encode_part(&(next_since_s, measured_ends))))
+    }
 }
 
 /// The key records and request records that the evaluated entries of queues write. They replace those of the copies.
