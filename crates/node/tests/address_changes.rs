@@ -19,6 +19,8 @@ struct MovedCluster {
     /// Each node with a peer whose new address it has: from its seeds, its own outputs, or a frame of that peer.
     known_addresses: BTreeSet<(NodeId, NodeId)>,
     now_us: u64,
+    /// The count of addresses that the nodes have given to their transports.
+    address_count: usize,
 }
 
 fn create_info(id: u32, address: &str) -> NodeInfo {
@@ -67,7 +69,12 @@ impl MovedCluster {
             (node, storage)
         };
         let known_addresses = (1..node_count).map(|id| (NodeId(id), get_seed(id))).collect();
-        Self { nodes: (1..=node_count).map(start_node).collect(), known_addresses, now_us: 1 }
+        Self {
+            nodes: (1..=node_count).map(start_node).collect(),
+            known_addresses,
+            now_us: 1,
+            address_count: 0,
+        }
     }
 
     fn run_seconds(&mut self, duration_s: u64) {
@@ -85,6 +92,7 @@ impl MovedCluster {
         if let Some(batch) = outputs.batch {
             node.finish_sync(storage.persist_batch(batch).unwrap());
         }
+        self.address_count += outputs.addresses.len();
         let learned = outputs.addresses.iter().filter(|(_, address)| address == NEW_ADDRESS);
         self.known_addresses.extend(learned.map(|&(peer, _)| (id, peer)));
         for frame in outputs.frames.iter().filter(|frame| frame.node != id) {
@@ -131,10 +139,8 @@ fn members_of_the_configuration_log_find_each_other_after_a_migration() {
     assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 4], "the nodes do not find each other");
 }
 
-/// An expected failure: a seed does not pass on the announcements that it gets. The seeds connect all six nodes, but no two
-/// members have the same.
+/// The seeds connect all six nodes, but no two members have the same.
 #[test]
-#[should_panic(expected = "the nodes do not find each other")]
 fn members_of_the_configuration_log_find_each_other_without_a_common_seed() {
     let get_seed = |id: u32| NodeId((id + 3).min(6));
     let mut cluster = MovedCluster::start_with_seeds(ClusterVersion::LATEST, 6, 3, get_seed);
@@ -142,4 +148,17 @@ fn members_of_the_configuration_log_find_each_other_without_a_common_seed() {
     assert!(route.nodes.iter().all(|node| node.0 <= 3), "a seed is a member: {route:?}");
     cluster.run_seconds(30);
     assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 6], "the nodes do not find each other");
+}
+
+#[test]
+fn hints_cross_a_chain_of_seeds_and_then_expire() {
+    // The members 1, 2 and 3 are at the start, the middle and the end of the chain 1-4-5-6-2-7-8-9-10-3.
+    let get_seed = |id: u32| NodeId([4, 7, 10, 5, 6, 2, 8, 9, 10][id as usize - 1]);
+    let mut cluster = MovedCluster::start_with_seeds(ClusterVersion::LATEST, 10, 3, get_seed);
+    cluster.run_seconds(40);
+    assert_eq!(cluster.list_addresses(), [NEW_ADDRESS; 10]);
+    cluster.run_seconds(35);
+    let address_count = cluster.address_count;
+    cluster.run_seconds(5);
+    assert_eq!(cluster.address_count, address_count, "hints still circulate");
 }

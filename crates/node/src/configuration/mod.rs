@@ -121,6 +121,9 @@ impl ConfigurationClient {
                 self.address_hints.handle_announcement(source, address, context)
             }
             RelayedMessage::AddressHints(hints) => apply_hints(hints, context),
+            RelayedMessage::ExchangeAddresses { hints, is_answer } => {
+                self.address_hints.handle_exchange(source, hints, is_answer, context)
+            }
             RelayedMessage::FindRoutes { key, known_number } => {
                 route_search::answer_query(source, key, known_number, ranges, context)
             }
@@ -158,9 +161,7 @@ impl ConfigurationClient {
         context: &mut NodeContext,
     ) -> Vec<ConfigCommand> {
         let address_state = self.address_probe.handle_tick(context);
-        if address_state == AddressState::Moved {
-            self.address_hints.announce_address(context);
-        }
+        self.address_hints.handle_tick(address_state == AddressState::Moved, context);
         for (command, has_executed) in &finished {
             if matches!(command, ConfigCommand::ReportCapacity { .. }) {
                 self.capacity_reporter.finish_report(*has_executed);

@@ -48,7 +48,9 @@ fn send_directly(node: NodeId, message: RelayedMessage, context: &mut NodeContex
             context.links.monitor_peer(node, context.get_time_us());
             PeerMessage::Relay(Box::new(Envelope { source: context.get_own_id(), path, message }))
         }
-        RelayedMessage::AnnounceAddress(_) | RelayedMessage::AddressHints(_) => {
+        RelayedMessage::AnnounceAddress(_)
+        | RelayedMessage::AddressHints(_)
+        | RelayedMessage::ExchangeAddresses { .. } => {
             unreachable!("{message:?} is sent only in an envelope")
         }
     };

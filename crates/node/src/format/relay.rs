@@ -45,4 +45,9 @@ pub(crate) enum RelayedMessage {
     },
     /// The routes of some of the source's replicas.
     RouteHints(Vec<Route>),
+    /// Replaces `AnnounceAddress` and its answer: the source's address hints, each with its remaining lifetime in ms.
+    ExchangeAddresses {
+        hints: Vec<(NodeId, String, u32)>,
+        is_answer: bool,
+    },
 }

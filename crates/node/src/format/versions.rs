@@ -135,6 +135,7 @@ impl VersionedContent for RelayedMessage {
             | Self::AddressHints(_)
             | Self::FindRoutes { .. }
             | Self::RouteHints(_) => ClusterVersion::V4,
+            Self::ExchangeAddresses { .. } => ClusterVersion::V6,
             Self::FetchDirectory { .. } | Self::Directory(_) | Self::Version(_) => {
                 ClusterVersion::V3
             }
