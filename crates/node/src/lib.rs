@@ -76,7 +76,7 @@ pub use clock::second_clock::SIMULATED_HOST_PREFIX;
 pub use cluster_choice::{check_first_installation, check_genesis_seeds, describe_orphaned_data};
 pub use config::*;
 pub use durability::{
-    DirectorySurvey, HistoryConflict, OpenError, PositionFiles, PositionRecorder,
+    DirectorySurvey, HistoryConflict, OpenError, PositionFiles, PositionRecorder, RecoveryStep,
     SalvageDescription, SalvagePlan, SalvageStep, SalvagedRange, SnapshotWorker, Storage,
     find_history_conflict, run_salvage, salvage_directories,
 };

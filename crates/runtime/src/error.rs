@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use epochkv_platform::security::CredentialError;
 
@@ -30,6 +31,14 @@ pub enum ServerError {
         "with durable_marker, marker_directory {0:?} must be on another file system than data_directory"
     )]
     DurableMarkerOnDataVolume(PathBuf),
+    /// The file system of a state directory is frozen, or its server is unreachable.
+    #[error(
+        "an access to the state directory has not returned within {timeout:?}; thaw or repair the file system of $XDG_STATE_HOME, or without that variable those of ~/.local/state and /var/tmp, and start the node again"
+    )]
+    StalledStateDirectory {
+        /// The time that the start has waited.
+        timeout: Duration,
+    },
     /// The data directory is of another cluster than the configured one.
     #[error("data_directory belongs to cluster {actual}, but cluster_id is {expected}")]
     ForeignDataDirectory {

@@ -16,19 +16,18 @@ const DATA_FILE_PREFIX: &str = "machine-";
 /// Replaces every other machine's ID in the data directory, until an operator states that the original is emptied.
 const OTHER_MACHINE_ID: &str = "other";
 
-/// Records the machine in `data_directory`, and returns whether that directory has run on another one.
+/// Returns the ID of the machine for [`record_machine`].
 ///
 /// Another `host` label or another canonical `marker_directory` also counts as another machine.
-pub fn detect_moved_directory(
+pub fn load_configured_machine_id(
     config: &ServerConfig,
-    data_directory: &Path,
     marker_directory: &Path,
     state_directories: &[PathBuf],
-) -> io::Result<bool> {
+) -> Option<String> {
     let names = format!("{}\0{}", config.cluster_name, config.get_node_config().info.host);
     let hash = machine::get_previous_marker_name(&names, marker_directory);
     let name_prefix = format!("node-{}-machine-{hash}-", config.id);
-    record_machine(data_directory, load_machine_id(state_directories, &name_prefix).as_deref())
+    load_machine_id(state_directories, &name_prefix)
 }
 
 /// Deletes the record that `data_directory` has run on another machine. After a failure, the next boot still has it.
@@ -55,8 +54,8 @@ fn load_machine_id(state_directories: &[PathBuf], name_prefix: &str) -> Option<S
     existing_id.or((copy_count > 0).then_some(id))
 }
 
-/// Records `machine_id` in `data_directory`, and returns whether that has another ID.
-fn record_machine(data_directory: &Path, machine_id: Option<&str>) -> io::Result<bool> {
+/// Records `machine_id` in `data_directory`, and returns whether that directory has run on another machine.
+pub fn record_machine(data_directory: &Path, machine_id: Option<&str>) -> io::Result<bool> {
     let format_name = |id: &str| format!("{DATA_FILE_PREFIX}{id}");
     let mut other_ids = list_ids(data_directory, DATA_FILE_PREFIX)?;
     other_ids.retain(|id| Some(id.as_str()) != machine_id);

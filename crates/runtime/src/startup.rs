@@ -8,7 +8,7 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use epochkv_consensus::BootId;
-use epochkv_node::{Node, PositionRecorder, SnapshotWorker, Storage};
+use epochkv_node::{Node, PositionRecorder, RecoveryStep, SnapshotWorker, Storage};
 use epochkv_platform::config::ServerConfig;
 use epochkv_platform::security::Tls;
 use epochkv_platform::{FaultInjector, clock, machine};
@@ -26,7 +26,7 @@ use super::core_loop::CoreLoop;
 use super::disk_monitor::DiskMonitor;
 use super::executors::Executors;
 use super::log_writer::{LogWriter, SharedStorage};
-use super::machine_files::detect_moved_directory;
+use super::machine_files::{load_configured_machine_id, record_machine};
 use super::memory_monitor::MemoryMonitor;
 use super::memory_prefaulter::MemoryPrefaulter;
 use super::memory_purger::MemoryPurger;
@@ -35,7 +35,7 @@ use super::recovery_progress::report_progress;
 use super::schedule::Schedule;
 use super::state_directories::{create_state_directories, open_position_files};
 use super::thread_policy::ThreadPolicy;
-use crate::ServerError;
+use crate::{ServerError, StartupMonitor};
 
 /// The interval between two checks that `data_directory` still names the locked directory.
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -82,19 +82,23 @@ fn run_final_update(update: impl FnOnce() + Send + 'static) {
 
 type OpenedNode = (Node, Storage<OsFileSystem>, SnapshotWorker<OsFileSystem>, ClusterRecord);
 
-/// Returns the running node's handle, and a future that ends when one of its threads fails.
+/// Returns the running node's handle, and a future that ends when one of its threads fails. Dropping that future
+/// records a clean stop.
 pub fn start_runtime(
     config: &ServerConfig,
     listener: TcpListener,
     tls: Option<Tls>,
+    monitor: &StartupMonitor,
 ) -> Result<(NodeHandle, impl Future<Output = ServerError> + use<>), ServerError> {
     let faults = config.fault_injection.clone().map(FaultInjector::new);
     let sync_delay = faults.as_ref().map(FaultInjector::get_sync_delay).unwrap_or_default();
     let data = OsFileSystem::open(&config.data_directory)?.with_sync_delay(sync_delay.clone());
     let (node, storage, mut worker, cluster_record) =
-        report_progress(&data, || recover_node(config, data.clone()))?;
+        report_progress(&data, || recover_node(config, data.clone(), monitor))?;
     let (sockets, handle, peer_poll) = create_transport(config, listener, tls, faults)
         .map_err(|cause| ServerError::System { action: "set up the peer transport", cause })?;
+    // A stop before the first cycle needs the version too.
+    handle.set_cluster_version(node.get_cluster_version());
     let (jobs, job_receiver) = mpsc::channel();
     let settings = &config.runtime;
     let position_recorder = storage.get_position_recorder();
@@ -173,7 +177,11 @@ pub fn start_runtime(
     Ok((handle, failure))
 }
 
-fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode, ServerError> {
+fn recover_node(
+    config: &ServerConfig,
+    data: OsFileSystem,
+    monitor: &StartupMonitor,
+) -> Result<OpenedNode, ServerError> {
     let convert_error = |cause| ServerError::System { action: "prepare the marker", cause };
     let marker_directory = match &config.marker_directory {
         Some(directory) => directory.clone(),
@@ -194,8 +202,18 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     let kernel_boot_id = machine::get_kernel_boot_id().map_err(convert_error)?;
     let boot = BootId(rand::random_range(1..=u64::MAX));
     let marker = (markers, name.as_str(), kernel_boot_id.as_str());
-    let state_directories = create_state_directories(config, &data_directory);
-    let position_files = open_position_files(config, &canonical_markers, &state_directories);
+    let state_directories =
+        monitor.run_access(|| create_state_directories(config, &data_directory));
+    let position_files =
+        monitor.run_access(|| open_position_files(config, &canonical_markers, &state_directories));
+    let machine_id = monitor
+        .run_access(|| load_configured_machine_id(config, &canonical_markers, &state_directories));
+    let observe_step = |step| {
+        monitor.set_access(step == RecoveryStep::ReadPositionFiles);
+        if step == RecoveryStep::UpdateMarker && config.durable_marker {
+            monitor.prevent_cancellation();
+        }
+    };
     let (mut node, storage, worker) = epochkv_node::open_node_with_position_files(
         config.get_node_config(),
         boot,
@@ -203,6 +221,7 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
         marker,
         position_files,
         clock::get_time(),
+        observe_step,
     )?;
     if let Some((actual, expected)) = node.get_cluster_id().zip(config.cluster_id)
         && actual != expected
@@ -211,7 +230,7 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     }
     node.set_configured_cluster_id(config.cluster_id);
     node.set_kernel_boot_id(&kernel_boot_id);
-    if detect_moved_directory(config, &data_directory, &canonical_markers, &state_directories)
+    if record_machine(&data_directory, machine_id.as_deref())
         .map_err(|cause| ServerError::System { action: "list the data directory", cause })?
     {
         tracing::warn!("the data directory has run on another machine; empty the original there");
@@ -223,7 +242,7 @@ fn recover_node(config: &ServerConfig, data: OsFileSystem) -> Result<OpenedNode,
     };
     let mut record = read_record(&marker_directory)?;
     for directory in &state_directories {
-        record.add_durable_copy(read_record(directory)?);
+        record.add_durable_copy(monitor.run_access(|| read_record(directory))?);
     }
     node.set_previous_cluster_id(record.get_cluster_id());
     Ok((node, storage, worker, record))

@@ -10,20 +10,23 @@ use epochkv_platform::config::ServerConfig;
 use epochkv_platform::descriptor_budget::DescriptorBudget;
 use epochkv_platform::machine;
 use epochkv_platform::security::Credentials;
-use epochkv_runtime::{NodeHandle, ServerError, start_runtime};
+use epochkv_runtime::{NodeHandle, ServerError, StartupMonitor, start_runtime};
 use epochkv_transport::{bind_listener, bind_peer_listener};
 use tokio::net::TcpListener;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::signals::{SignalRequest, Signals};
+use crate::signals::{SignalRequest, Signals, spawn_startup_step};
 
 /// The time between two checks of the handover.
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The time for the last responses and frames to reach their sockets.
 const LINGER_DURATION: Duration = Duration::from_millis(100);
+
+/// The longest time for which a stop waits for a start that has erased the marker's stop record.
+const START_COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Runs a node until a signal or a failure. The caller must then exit the process, which ends the
 /// node's threads; everything that the node has acknowledged is already synced.
@@ -39,13 +42,32 @@ pub async fn run_server(config: ServerConfig, mut signals: Signals) -> Result<()
     let Some(prepared) = signals.run_startup_step(prepare).await? else { return Ok(()) };
     let (credentials, Listeners { grpc, resp, http, peer }, config) = prepared?;
     let tls = credentials.tls.clone();
-    let recover = move || start_runtime(&config, peer, tls).map(|runtime| (runtime, config));
+    let monitor = StartupMonitor::default();
+    let thread_monitor = monitor.clone();
+    let recovery = spawn_startup_step(move || {
+        start_runtime(&config, peer, tls, &thread_monitor).map(|runtime| (runtime, config))
+    })?;
+    tokio::pin!(recovery);
     let recovered = tokio::select! {
         biased;
-        recovered = signals.run_startup_step(recover) => recovered?,
+        recovered = signals.wait_during_startup(&mut recovery) => recovered,
+        error = monitor.wait_for_stall() => return Err(error),
         never = epochkv_http::serve_during_recovery(&http, credentials.tls.as_ref()) => match never {},
     };
-    let Some(((node, failure), config)) = recovered.transpose()? else { return Ok(()) };
+    let Some(recovered) = recovered else {
+        if monitor.try_cancel_start() {
+            return Ok(());
+        }
+        let completion = tokio::time::timeout(START_COMPLETION_TIMEOUT, recovery);
+        let Some(Ok(recovered)) = signals.wait_during_startup(completion).await else {
+            tracing::warn!("the marker has no stop record, so a reboot makes the node unverified");
+            return Ok(());
+        };
+        let ((_, failure), _) = recovered??;
+        // Unless a thread has failed, this drops `failure`, which writes the stop record.
+        return tokio::time::timeout(Duration::ZERO, failure).await.map_or(Ok(()), Err);
+    };
+    let ((node, failure), config) = recovered??;
     let context = create_context(&config, &credentials, node);
     let mut frontends = JoinSet::new();
     let serve_resp = epochkv_resp::serve(resp, context.clone());

@@ -39,22 +39,22 @@ impl Signals {
         &mut self,
         step: impl FnOnce() -> T + Send + 'static,
     ) -> Result<Option<T>, ServerError> {
-        let ((sender, receiver), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
-        let thread = std::thread::Builder::new().name("startup".to_owned()).stack_size(8 << 20);
-        let run_step = move || {
-            let _runtime = runtime.enter();
-            let _ = sender.send(step());
-        };
-        thread
-            .spawn(run_step)
-            .map_err(|cause| ServerError::System { action: "start a thread", cause })?;
+        let result = spawn_startup_step(step)?;
+        self.wait_during_startup(result).await.transpose()
+    }
+
+    /// Returns the output of `future`, or `None` at SIGTERM or SIGINT.
+    pub(crate) async fn wait_during_startup<T>(
+        &mut self,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
         tokio::select! {
-            result = receiver => return result.map(Some).map_err(|_| ServerError::ThreadPanicked("startup")),
+            output = future => return Some(output),
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
         }
         tracing::info!("stopping during the start-up");
-        Ok(None)
+        None
     }
 
     pub(crate) async fn receive_request(&mut self) -> SignalRequest {
@@ -64,4 +64,20 @@ impl Signals {
             _ = self.interrupt.recv() => SignalRequest::Stop,
         }
     }
+}
+
+/// Starts a blocking `step` on another thread, and returns its result.
+pub(crate) fn spawn_startup_step<T: Send + 'static>(
+    step: impl FnOnce() -> T + Send + 'static,
+) -> Result<impl Future<Output = Result<T, ServerError>>, ServerError> {
+    let ((sender, receiver), runtime) = (oneshot::channel(), tokio::runtime::Handle::current());
+    let thread = std::thread::Builder::new().name("startup".to_owned()).stack_size(8 << 20);
+    let run_step = move || {
+        let _runtime = runtime.enter();
+        let _ = sender.send(step());
+    };
+    thread
+        .spawn(run_step)
+        .map_err(|cause| ServerError::System { action: "start a thread", cause })?;
+    Ok(async { receiver.await.map_err(|_| ServerError::ThreadPanicked("startup")) })
 }

@@ -31,6 +31,7 @@ one command ends for a lost write, so it was not kept.
 | Ignore every report about an unknown boot | Misses a machine that was reverted with its marker, and whose later boot only a peer remembers. |
 | Also take the boots that copied epochs name as predecessors | The same counterexample, and an epoch has no position that bounds the boot. |
 | Put the log's lineage into the boot ID | An earlier release's boot would look like one of another log, which hides its rollback. |
+| Send the lineage beside the boot from cluster version 6, and ignore a report about another lineage | Not yet model-checked. The resumed image keeps its lineage, so that schedule would still stall. It must be shown that epochs alone expose a reverted machine whose later boot has started a new lineage. |
 
 **Change.** The log and `confirm-disks` now name both causes, and the command says that a rebuild is no reason for `--restored`. A fourth member, or `confirm-disks --none-restored`, ends the stall.
 

@@ -82,8 +82,7 @@ An independent test of the position files, by a model, froze their file system. 
 (`stop_does_not_wait_for_a_stalled_update_of_the_position_files`). That ends a killable wait, as on NFS, which was not run. A write under `fsfreeze` cannot be interrupted, so that process still exits only after the thaw.
 The same test found that the error's advice omitted the marker, which it now names (`deliberate_rollback_succeeds_after_the_steps_in_the_error`).
 
-A start still waits for the state directory. With a timeout, it would have to either exit or skip the check for a rollback. The expected failure is
-`tests/known_issues/tools/stalled_state_directory_blocks_start.py`.
+A start now [fails after a timeout](../operations/blocked-state-directory-hangs-start.md) if the state directory blocks.
 
 ## Record
 

@@ -5,6 +5,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
 
 use epochkv_client::AdminClient;
 use epochkv_local_cluster::{PortBlock, initialize_cluster};
@@ -34,21 +35,77 @@ async fn start_up_survives_sighup_and_ends_at_sigterm() {
     }
 }
 
+/// Replaces the cluster's record in `directory` by a named pipe. Returns its path, and the content of the record.
+fn replace_cluster_record(directory: &Path) -> (PathBuf, Vec<u8>) {
+    let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.to_str().unwrap().contains("node-1-cluster-")).unwrap();
+    let record = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    (path, record)
+}
+
+/// Starts the node of `command` as a cluster of its own, and stops it.
+async fn initialize_node(mut command: Command, port: u16) {
+    let mut node = Process::spawn(command.stderr(Stdio::null()));
+    let admin = AdminClient::new(create_client_options(port)).unwrap();
+    initialize_cluster(&admin, None).await.unwrap();
+    assert!(node.stop(Signal::TERM).await.success());
+}
+
+#[tokio::test]
+async fn sigterm_after_the_erasure_of_the_stop_record_writes_a_new_one() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let (markers, port) = (tempfile::tempdir_in("/dev/shm").unwrap(), ports.get_base_port());
+    std::os::unix::fs::symlink(markers.path(), directory.path().join("markers")).unwrap();
+    let create_command = || create_node_command(directory.path(), port, "durable_marker = true");
+    initialize_node(create_command(), port).await;
+    let file_system = epochkv_storage::OsFileSystem::open_unlocked(markers.path()).unwrap();
+    let counts_after_reboot = || {
+        let names = fs::read_dir(markers.path()).unwrap().map(|entry| entry.unwrap().file_name());
+        (names.map(|name| name.into_string().unwrap()))
+            .filter(|name| name.starts_with("node-1-log-"))
+            .any(|name| {
+                epochkv_storage::Marker::read(&file_system, &name, "other kernel").is_some()
+            })
+    };
+    let (path, record) = replace_cluster_record(markers.path());
+
+    let log_path = directory.path().join("node.log");
+    let mut node = Process::spawn(create_command().stderr(fs::File::create(&log_path).unwrap()));
+    let mut pipe = fs::OpenOptions::new().write(true).open(path).unwrap();
+    assert!(!counts_after_reboot());
+    kill_process(Pid::from_child(&node.0), Signal::TERM).unwrap();
+    let is_stopping = async || fs::read_to_string(&log_path).unwrap().contains("stopping during");
+    common::wait_until("the node has the signal", is_stopping).await;
+    pipe.write_all(&record).expect("the node waits for the end of its start");
+    drop(pipe);
+    assert!(node.wait_for_exit().await.success());
+    assert!(counts_after_reboot(), "{}", fs::read_to_string(&log_path).unwrap());
+}
+
+#[tokio::test]
+async fn start_fails_with_an_error_while_the_state_directory_blocks() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let create_command = || create_node_command(directory.path(), ports.get_base_port(), "");
+    initialize_node(create_command(), ports.get_base_port()).await;
+    let (path, _) = replace_cluster_record(&directory.path().join("state/epochkv"));
+
+    let log_path = directory.path().join("node.log");
+    let mut node = Process::spawn(create_command().stderr(fs::File::create(&log_path).unwrap()));
+    let _pipe = fs::OpenOptions::new().write(true).open(path).unwrap();
+    assert_eq!(node.wait_for_exit().await.code(), Some(1));
+    let log = fs::read_to_string(&log_path).unwrap();
+    assert!(log.contains("an access to the state directory has not returned within 20s"), "{log}");
+}
+
 /// A named pipe in place of the cluster's record holds the recovery.
 #[tokio::test]
 async fn probes_are_answered_and_progress_is_logged_during_the_recovery() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
     let create_command = || create_node_command(directory.path(), ports.get_base_port(), "");
-    let mut node = Process::spawn(create_command().stderr(Stdio::null()));
-    let admin = AdminClient::new(create_client_options(ports.get_base_port())).unwrap();
-    initialize_cluster(&admin, None).await.unwrap();
-    node.stop(Signal::TERM).await;
-    let mut paths =
-        fs::read_dir(directory.path().join("markers")).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.find(|path| path.to_str().unwrap().contains("node-1-cluster-")).unwrap();
-    let record = fs::read(&path).unwrap();
-    fs::remove_file(&path).unwrap();
-    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    initialize_node(create_command(), ports.get_base_port()).await;
+    let (path, record) = replace_cluster_record(&directory.path().join("markers"));
 
     let log_path = directory.path().join("node.log");
     let _node = Process::spawn(create_command().stderr(fs::File::create(&log_path).unwrap()));

@@ -28,8 +28,8 @@ pub(crate) use checkpoint::Checkpointer;
 pub(crate) use digests::DigestJobs;
 pub use disk::{SnapshotWorker, Storage};
 pub use position_files::{PositionFiles, PositionRecorder};
-pub use recovery::OpenError;
 pub(crate) use recovery::recover_node;
+pub use recovery::{OpenError, RecoveryStep};
 pub(crate) use replay::RecoveredNode;
 pub use salvage::{
     DirectorySurvey, HistoryConflict, SalvageDescription, SalvagePlan, SalvageStep, SalvagedRange,

@@ -62,6 +62,15 @@ impl From<SnapshotError> for OpenError {
     }
 }
 
+/// A step that the recovery is about to take, after it has read the data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecoveryStep {
+    /// Reads the position files, and changes nothing.
+    ReadPositionFiles,
+    /// Follows `ReadPositionFiles`, and erases the marker's stop record.
+    UpdateMarker,
+}
+
 /// Does the work of [`crate::open_node`].
 pub(crate) fn recover_node<F: FileSystem>(
     config: NodeConfig,
@@ -70,6 +79,7 @@ pub(crate) fn recover_node<F: FileSystem>(
     marker: (F, &str, &str),
     position_files: PositionFiles<F>,
     now: Time,
+    observe_step: impl Fn(RecoveryStep),
 ) -> Result<(RecoveredNode, Storage<F>, SnapshotWorker<F>), OpenError> {
     let mut summary = LogSummary::read(&data, config.supported_version)?;
     let owner = summary.node.map_or_else(|| find_snapshot_writer(&data), |node| Ok(Some(node)))?;
@@ -133,8 +143,14 @@ pub(crate) fn recover_node<F: FileSystem>(
     metadata.format_version = metadata.format_version.max(record_version);
     node.context.replay_metadata(metadata);
     let may_lack_frame = summary.may_lack_last_frame();
-    let (marker, recorder) =
-        assess_boot(&mut node, marker, log_damage.is_some(), may_lack_frame, position_files)?;
+    let (marker, recorder) = assess_boot(
+        &mut node,
+        marker,
+        log_damage.is_some(),
+        may_lack_frame,
+        position_files,
+        observe_step,
+    )?;
     if let Some(range) = unknown_range {
         // A peer's file would hide this node's votes, as a rollback does.
         tracing::warn!(range, "the log does not show that this node wrote the version 1 snapshot");

@@ -15,6 +15,7 @@ use epochkv_storage::{FileSystem, MarkedPosition, Marker, StorageError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::position_files::{PositionFiles, PositionRecorder};
+use super::recovery::RecoveryStep;
 use super::replay::RecoveredNode;
 use crate::NodeConfig;
 use crate::context::NodeContext;
@@ -151,6 +152,7 @@ pub(super) fn assess_boot<F: FileSystem>(
     is_log_damaged: bool,
     may_lack_last_frame: bool,
     position_files: PositionFiles<F>,
+    observe_step: impl Fn(RecoveryStep),
 ) -> Result<(LogMarker<F>, PositionRecorder<F>), StorageError> {
     let (own_id, boot) = (node.context.get_own_id(), node.context.get_boot());
     let MarkerComparison { recovered, marked, has_previous_file } = MarkerComparison::read(
@@ -159,6 +161,7 @@ pub(super) fn assess_boot<F: FileSystem>(
         node.context.get_metadata().log_id,
         node.context.log.get_last_position(),
     );
+    observe_step(RecoveryStep::ReadPositionFiles);
     let (trust, event) = match is_log_damaged {
         // The lost batches may have created replicas and held votes of any range.
         true => (DiskTrust::Unusable, "damaged_log_found"),
@@ -167,6 +170,7 @@ pub(super) fn assess_boot<F: FileSystem>(
         }
         false => judge_log(recovered, marked),
     };
+    observe_step(RecoveryStep::UpdateMarker);
     let marked_position = marked.map(|marked| marked.position);
     tracing::info!(trust = ?trust, log_position = recovered.position, marked_position, "recovered");
     node.context.count_event(event);

@@ -33,7 +33,8 @@ use crate::configuration::ConfigurationClient;
 use crate::context::NodeContext;
 use crate::detection::{FailureDetector, FlushState};
 use crate::durability::{
-    Checkpointer, DigestJobs, PositionFiles, RecoveredNode, SetAsideFiles, recover_node,
+    Checkpointer, DigestJobs, PositionFiles, RecoveredNode, RecoveryStep, SetAsideFiles,
+    recover_node,
 };
 use crate::execution::{Executor, Parallelism};
 use crate::expiry::Expiry;
@@ -106,10 +107,11 @@ pub fn open_node<F: FileSystem>(
     now: Time,
 ) -> Result<(Node, Storage<F>, SnapshotWorker<F>), OpenError> {
     let position_files = PositionFiles { directories: Vec::new(), name_prefix: String::new() };
-    open_node_with_position_files(config, boot, data, marker, position_files, now)
+    open_node_with_position_files(config, boot, data, marker, position_files, now, |_| {})
 }
 
-/// Like [`open_node`], with `position_files` that expose a rollback also after a reboot.
+/// Like [`open_node`], with `position_files` that expose a rollback also after a reboot. It calls `observe_step`
+/// before each [`RecoveryStep`].
 pub fn open_node_with_position_files<F: FileSystem>(
     config: NodeConfig,
     boot: BootId,
@@ -117,9 +119,10 @@ pub fn open_node_with_position_files<F: FileSystem>(
     marker: (F, &str, &str),
     position_files: PositionFiles<F>,
     now: Time,
+    observe_step: impl Fn(RecoveryStep),
 ) -> Result<(Node, Storage<F>, SnapshotWorker<F>), OpenError> {
     let (recovered, storage, worker) =
-        recover_node(config, boot, data, marker, position_files, now)?;
+        recover_node(config, boot, data, marker, position_files, now, observe_step)?;
     Ok((Node::new(recovered), storage, worker))
 }
 

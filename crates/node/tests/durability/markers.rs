@@ -106,9 +106,16 @@ fn start_named_process(
     let marker = (MemoryFileSystem::new(), "marker", "kernel");
     let directories = vec![(state.clone(), "state".into())];
     let files = PositionFiles { directories, name_prefix: "position-".into() };
-    let (node, storage, worker) =
-        open_node_with_position_files(config, BootId(boot), data.clone(), marker, files, now)
-            .unwrap();
+    let (node, storage, worker) = open_node_with_position_files(
+        config,
+        BootId(boot),
+        data.clone(),
+        marker,
+        files,
+        now,
+        |_| {},
+    )
+    .unwrap();
     Process { node, storage, worker, now }
 }
 
