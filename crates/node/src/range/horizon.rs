@@ -177,12 +177,15 @@ impl Range {
     /// Proposes a later horizon when one is due. Returns whether the range will need one, or a switch for its records.
     pub(super) fn advance_horizon(&mut self, context: &mut NodeContext) -> bool {
         let is_full = self.find_fullest_member(context).is_some();
+        // A purge removes only the tombstones from before the horizon, and a full range gets no write that would advance it.
+        let awaits_purge = is_full && self.has_purgeable_share();
         let (state, horizon) =
             (&self.data.durable.state, &mut self.data.volatile.coordination.horizon);
         let Some(store) = state.find_store() else { return false };
         // An idle range is confirmed too, so that it never takes a later backward jump for a horizon in the future.
         let must_confirm = store.has_unconfirmed_horizon();
         let has_work = must_confirm
+            || awaits_purge
             || store.has_expiring_requests()
             || store.has_expiry_changes()
             || store.is_removing_requests();

@@ -58,9 +58,11 @@ impl Range {
         })
     }
 
-    fn has_purgeable_share(&self, percent: u64) -> bool {
+    /// Returns whether the tombstones are large enough for a full member to purge them.
+    pub(super) fn has_purgeable_share(&self) -> bool {
         let state = &self.data.durable.state;
-        100 * state.get_stats().tombstone_bytes > percent * state.get_memory_use().stored_bytes
+        100 * state.get_stats().tombstone_bytes
+            > MIN_TOMBSTONE_PERCENT * state.get_memory_use().stored_bytes
     }
 
     /// Returns the purge that is due.
@@ -68,7 +70,7 @@ impl Range {
         let state = &self.data.durable.state;
         let is_needed = state.find_store()?.has_tombstones_before(state.horizon_s)
             && self.find_fullest_member(context).is_some()
-            && self.has_purgeable_share(MIN_TOMBSTONE_PERCENT);
+            && self.has_purgeable_share();
         let interval_us =
             HORIZON_INTERVALS_PER_PURGE * context.get_settings().horizon_interval_ms * 1000;
         let next_purge_us = &mut self.data.volatile.coordination.next_purge_us;

@@ -8,6 +8,7 @@ mod log_bound;
 mod markers;
 mod migration;
 mod parallel_recovery;
+mod purges;
 mod read_faults;
 mod rebuilds;
 mod slow_syncs;
