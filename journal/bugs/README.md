@@ -31,6 +31,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`restore` exited with 0 without a key](backups/restore-omits-keys.md) | Fixed |
 | B | [A backup failed at its end if its only endpoint had died](backups/backup-endpoint-dies.md) | Fixed |
 | B | [A backup failed unless it reached every coordinator](backups/backup-needs-every-coordinator.md) | Fixed |
+| B | [A backup's rounds took a node above its memory bound](backups/rounds-exceed-memory-bound.md) | Fixed |
 | B | [A removed ID got `TRYAGAIN` after the restore of a salvage](backups/restore-returned-before-cutoff.md) | Partly fixed at 0.3.0 |
 | B | [A restore fails on a link that slows down](backups/restore-fails-when-link-slows.md) | Partly fixed |
 | B | [A restore filled one copyset of a cluster that had room](backups/restore-fills-one-copyset.md) | Partly fixed at 0.3.0 |
@@ -87,7 +88,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A write for a copy with the original's name executed on the original](cluster-identity/copy-with-same-name.md) | Partly fixed |
 | A | [An empty data directory passed for a new node](cluster-identity/empty-node-identity.md) | In the fault model |
 | A | [Commands for a copy of a cluster executed on the original](cluster-identity/copy-commands-reach-original.md) | Partly fixed at 0.3.0 |
-| B | [A cluster that restarted with new addresses stalled](cluster-identity/new-addresses-stall.md) | Partly fixed at 0.3.0 |
+| B | [A cluster that restarted with new addresses stalled](cluster-identity/new-addresses-stall.md) | Fixed at cluster version 6 |
 | B | [A second process replaced a running node's entry](cluster-identity/duplicate-id-takeover.md) | Partly fixed at 0.3.0 |
 | C | [The error for a node with a wrong `cluster_name` named a remedy that does not work](cluster-identity/copy-misnamed-node-blocks-client.md) | Fixed |
 
@@ -121,6 +122,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A member with a full disk stalled its range after a peer's reboot](disk-and-memory/left-out-member-stalls-after-reboot.md) | Partly fixed |
 | B | [A node exited when a write of its log found no space](disk-and-memory/log-write-without-space.md) | Fixed after 0.4.0 |
 | B | [A node that returns far behind exceeds its data limit](disk-and-memory/returning-node-exceeds-limit.md) | Open at 0.3.0 |
+| B | [A node that tombstones had filled did not purge them](disk-and-memory/tombstones-of-last-horizon-never-purged.md) | Fixed |
 | B | [A node with a full disk accepted moving replicas](disk-and-memory/moves-fill-full-disk.md) | Fixed |
 | B | [A repair or a drain waited for a full disk, although another node had room](disk-and-memory/full-disk-blocks-repair.md) | Fixed |
 | B | [Changes of a watched value's deadline exceeded the memory bound](disk-and-memory/watch-copies-value-per-deadline-change.md) | Fixed after 0.4.0 |
@@ -225,6 +227,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`can-stop` approved the only holder of a range](operations/can-stop-approves-only-holder.md) | Fixed |
 | B | [A Kubernetes update stopped a third pod while two were down](operations/kubernetes-update-ignores-failed-pods.md) | Fixed |
 | B | [A blocked standard error stopped the node](operations/blocked-standard-error.md) | Fixed |
+| B | [A blocked state directory made a start hang](operations/blocked-state-directory-hangs-start.md) | Fixed |
 | B | [A short last row of the overlay had a single relay](operations/short-overlay-row.md) | Fixed |
 | B | [The manual's `durable_marker` settings stopped a node under the systemd unit](operations/durable-marker-fails-under-systemd.md) | Fixed |
 | C | [A lost disk, refused connections and a read-only directory were not reported](operations/unreported-disk-and-connections.md) | Fixed |
@@ -409,6 +412,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A survivor with a new address could not be confirmed](rollbacks/moved-node-blocks-confirmation.md) | Fixed |
 | B | [A true answer to `confirm-disks` rejected a current disk for good](rollbacks/earlier-restore-rejects-current-disk.md) | Fixed |
 | B | [After a downgrade, a rebuilt log counted as damaged](rollbacks/stale-synced-position.md) | Partly fixed at 0.3.0 |
+| B | [SIGTERM at the end of a start lost the stop record](rollbacks/sigterm-at-start-loses-stop-record.md) | Fixed |
 | B | [The marker of another continuation made an intact directory unusable](rollbacks/marker-of-another-continuation.md) | Partly fixed at 0.3.0 |
 | B | [The return of a whole cluster to older copies named no condition on the copies](rollbacks/return-to-staggered-copies.md) | Open, outside the fault model at 0.3.0 |
 | B | [`confirm-disks --restored` ignored an outdated `--listing`](rollbacks/confirm-disks-ignores-outdated-listing.md) | Fixed |
