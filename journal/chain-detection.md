@@ -40,6 +40,9 @@ The simulator has six nodes and four keys; its figures are exact.
 
 A first version also counted a key as saturated only while all delays exceeded that round trip. The excess then started too late: three bursts on real nodes had 94, 179 and 104 unknown outcomes, against 33, 20 and 8 when any delay counts, as before.
 
+The higher target also applies to a sold-out counter after a refusal. The script of [sold-out chains](sold-out-chains.md) failed a read in 2 of 7 runs with it, and in 2 of 6 without. All but the first run alternated, at a load average above 150,
+where the nodes shed many requests. After the first failures I guessed a regression, and prepared the old target for reservations. The later runs did not support that, so all transactions have one target.
+
 ## What remains
 
 - An origin sees only its own transactions. A chain whose halves come through different origins has only the proposer's rule, and so has one that alternates between causes.
