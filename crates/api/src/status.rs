@@ -218,6 +218,9 @@ pub struct ReplicaStatus {
     pub target_nodes: Vec<NodeId>,
     /// The count of present keys.
     pub key_count: u64,
+    /// Whether [`NodeStatus::stalled_replica_count`] counts this replica.
+    #[serde(default)]
+    pub is_stalled: bool,
     /// This replica's part of [`NodeStatus::stalled_key_count`].
     #[serde(default)]
     pub stalled_key_count: u64,

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use epochkv_api::Problem;
-use epochkv_consensus::{DiskTrust, MemberSet, ProtocolKind, RangeId};
+use epochkv_consensus::{DiskTrust, MemberSet, NodeId, ProtocolKind, RangeId};
 use epochkv_frontend::FrontendContext;
 use epochkv_frontend::listing_budget::ListingBudget;
 use epochkv_node::{NodeStatus, ReplicaState, ReplicaStatus};
@@ -167,8 +167,7 @@ impl Snapshot {
     fn encode_problems(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let mut series = BTreeSet::new();
         for Problem { kind, nodes, .. } in &self.node.health.problems {
-            let names = nodes.iter().map(ToString::to_string);
-            let names = names.chain(nodes.is_empty().then(|| "unknown".to_owned()));
+            let names = iter_node_labels(nodes);
             series.extend(names.map(|node| [("kind", kind.get_name().to_owned()), ("node", node)]));
         }
         let help = "1 for each problem that this node finds, and each node that causes it.";
@@ -177,7 +176,29 @@ impl Snapshot {
         let (help, count) =
             ("Replicas whose range has no majority.", self.node.stalled_replica_count);
         encode_gauges(encoder, [("stalled_replicas", help, count.into())])?;
+        self.encode_missing_members(encoder)?;
         self.encode_stalled_keys(encoder)
+    }
+
+    /// Groups the problem `no-majority` by copyset, because only a ready member shows that a range serves without this node.
+    fn encode_missing_members(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let stalled = self.replicas.iter().filter(|replica| replica.is_stalled);
+        let copysets = BTreeSet::from_iter(stalled.map(|ReplicaStatus { epoch, .. }| {
+            BTreeSet::from_iter(epoch.members.iter().map(|member| member.node))
+        }));
+        let help = "1 for each unreachable member of each copyset that has a stalled replica here.";
+        let mut family =
+            encoder.encode_descriptor("missing_member", help, None, MetricType::Gauge)?;
+        for members in copysets {
+            let copyset = Vec::from_iter(members.iter().map(ToString::to_string)).join(",");
+            let unreachable = self.node.peers.iter().filter(|peer| !peer.is_reachable);
+            let missing = unreachable.map(|peer| peer.node).filter(|node| members.contains(node));
+            for node in iter_node_labels(&missing.collect()) {
+                let labels = [("copyset", copyset.clone()), ("node", node)];
+                family.encode_family(&labels)?.encode_gauge(&1)?;
+            }
+        }
+        Ok(())
     }
 
     fn encode_local_reads(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
@@ -332,6 +353,11 @@ fn count_buckets(latencies_us: &Histogram<u64>) -> Vec<(f64, u64)> {
         buckets[index].1 += value.count_at_value();
     }
     buckets
+}
+
+/// Returns the values of the label `node` for `nodes`, or `unknown` if there is none.
+fn iter_node_labels(nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = String> {
+    nodes.iter().map(ToString::to_string).chain(nodes.is_empty().then(|| "unknown".to_owned()))
 }
 
 pub(super) fn encode_gauges<const N: usize>(

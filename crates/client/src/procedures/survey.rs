@@ -359,6 +359,7 @@ mod tests {
                 awaited_nodes: Vec::new(),
                 target_nodes: Vec::new(),
                 key_count: 0,
+                is_stalled: false,
                 stalled_key_count: 0,
                 data_bytes: 0,
                 permanent_id_count: 0,

@@ -241,6 +241,11 @@ test("lost majority", async (context) => {
     await fetchText(1, "/readyz"),
     /^not ready: .*lost the majority.*nodes 3, 4, 5\n.*503$/s,
   );
+  await waitUntilPassing(async () => {
+    const metrics = await fetchText(1, "/metrics", "--oauth2-bearer", READ_TOKEN);
+    assert.match(metrics, /^epochkv_missing_member\{copyset="1,2,3,4,5",node="3"\} 1$/m);
+    assert.doesNotMatch(metrics, /^epochkv_missing_member\{.*node="[12]"/m);
+  });
   assert.deepEqual(await listAlerts("EpochkvNodeCutOff"), []);
   assert.equal((await listAlerts("EpochkvNodeDown")).length, 3);
   await page.locator("#totals .error", { hasText: "failures/s" }).waitFor();

@@ -515,6 +515,7 @@ impl Node {
                 .collect(),
             target_nodes: range.iter_learners().collect(),
             key_count: stats.key_count,
+            is_stalled: range.is_stalled(),
             stalled_key_count: range.count_current_key_stalls(),
             data_bytes: range.data.durable.state.get_memory_use().stored_bytes,
             permanent_id_count: permanent.record_count,
