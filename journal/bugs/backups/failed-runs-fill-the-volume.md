@@ -18,7 +18,7 @@
 
 **Rejected.** Removing every directory without a manifest would destroy a backup that has lost only that file, or is being copied. A heartbeat would work in S3 too, but depends on clocks.
 
-**Cost.** One listing per backup, and one per kept chain and full backup. The objects of a killed run stay in S3 until their chain is old. The failed runs of 0.4.0 have no file `unfinished`, and stay as long.
+**Cost.** One listing per backup, and one per kept chain and full backup. The objects of a killed run stay in S3 until their chain is old. The failed runs of 0.4.0 have no file `unfinished` or [an empty one](series-removes-running-backup.md), and stay as long.
 
 ## Record
 

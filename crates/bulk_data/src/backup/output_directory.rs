@@ -1,7 +1,7 @@
 //! The directory of a new backup, which only one command may write.
 
 use std::fs::TryLockError;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use super::location::accept_absence;
@@ -10,6 +10,8 @@ use super::range_file::FILE_EXTENSION;
 use crate::{Error, Result};
 
 pub(super) const CLAIM_FILE_NAME: &str = "unfinished";
+/// The content of a claim whose writer has locked it. Release 0.4.0 takes no lock, and leaves the file empty.
+const LOCKED_CLAIM_CONTENT: &[u8] = b"locked\n";
 /// Of a directory that [`remove_abandoned_backup`] is removing.
 pub(super) const ABANDONED_EXTENSION: &str = "abandoned";
 pub(super) const NOT_EMPTY_MESSAGE: &str = "the directory is not empty";
@@ -57,9 +59,7 @@ impl DirectoryClaim {
             file => file?,
         };
         // On a volume without locks, no backup counts as abandoned.
-        if let Err(TryLockError::WouldBlock) = file.file().try_lock() {
-            return Err(create_error(CLAIMED_MESSAGE));
-        }
+        let is_locked = file.file().try_lock().is_ok();
         let mut claim = Self {
             directory: directory.into(),
             created_directories,
@@ -73,6 +73,10 @@ impl DirectoryClaim {
             }
         }
         claim.owns_files = true;
+        if let Some(file) = claim.locked_file.as_mut().filter(|_| is_locked) {
+            file.write_all(LOCKED_CLAIM_CONTENT)?;
+            file.sync_all()?;
+        }
         Ok(claim)
     }
 
@@ -105,22 +109,36 @@ impl Drop for DirectoryClaim {
     }
 }
 
+/// Returns whether the writer of the unfinished backup in `directory` still runs, or `None` if no lock shows that.
+pub(super) fn probe_writer(directory: &Path) -> Option<bool> {
+    let claim = fs_err::File::open(directory.join(CLAIM_FILE_NAME)).ok()?;
+    // A probe before the writer's lock would make that fail.
+    if claim.metadata().ok()?.len() == 0 {
+        return None;
+    }
+    match claim.file().try_lock_shared() {
+        Ok(()) => Some(false),
+        Err(TryLockError::WouldBlock) => Some(true),
+        Err(TryLockError::Error(_)) => None,
+    }
+}
+
 /// Removes the unfinished backup in `directory` if its writer has died, and returns whether it did.
 ///
 /// A volume may keep separate locks for each machine, and then the writer can still run. The rename makes it fail,
 /// instead of saving the manifest of removed files.
 pub(super) fn remove_abandoned_backup(directory: &Path) -> Result<bool> {
-    // An exclusive lock on NFS needs write access. The backup of another user stays.
-    let claim = fs_err::OpenOptions::new().write(true).open(directory.join(CLAIM_FILE_NAME));
-    let Ok(claim) = claim else { return Ok(false) };
-    if claim.file().try_lock().is_err() || directory.join(MANIFEST_FILE_NAME).try_exists()? {
+    // The backup of another user stays.
+    if fs_err::OpenOptions::new().write(true).open(directory.join(CLAIM_FILE_NAME)).is_err()
+        || probe_writer(directory) != Some(false)
+        || directory.join(MANIFEST_FILE_NAME).try_exists()?
+    {
         return Ok(false);
     }
     let renamed = directory.with_added_extension(ABANDONED_EXTENSION);
     if accept_absence(fs_err::rename(directory, &renamed))?.is_none() {
         return Ok(false);
     }
-    drop(claim);
     finish_removal(&renamed)
 }
 

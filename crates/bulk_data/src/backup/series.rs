@@ -12,10 +12,15 @@ use super::chain::Link;
 use super::create::{BackupSource, CreatedBackup};
 use super::location::BackupLocation;
 use super::manifest::{MANIFEST_FILE_NAME, Manifest};
-use super::output_directory::{ABANDONED_EXTENSION, finish_removal, remove_abandoned_backup};
+use super::output_directory::{
+    ABANDONED_EXTENSION, CLAIM_FILE_NAME, finish_removal, probe_writer, remove_abandoned_backup,
+};
 use super::range_file::FILE_EXTENSION;
 use super::target::format_time;
 use crate::{Error, ProgressReporter, Result};
+
+/// For this time after its start, a run counts as running if no lock shows its state, as in S3.
+const MAX_UNLOCKED_RUN_DURATION_MS: u64 = 24 * 60 * 60 * 1000;
 
 /// When a series starts a chain, and removes one.
 #[derive(Clone, Copy, Debug)]
@@ -225,6 +230,22 @@ pub async fn extend_series(
     Ok(created)
 }
 
+/// Returns whether a concurrent run may be writing a backup in `chain`.
+async fn has_running_backup(chain: &BackupLocation, now_ms: u64) -> Result<bool> {
+    Ok(chain.list_files().await?.keys().any(|path| {
+        let Some((name, CLAIM_FILE_NAME)) = path.split_once('/') else { return false };
+        let is_running = match chain {
+            BackupLocation::Directory(directory) => probe_writer(&directory.join(name)),
+            BackupLocation::S3(_) => None,
+        };
+        is_running.unwrap_or_else(|| {
+            parse_name(name).is_some_and(|(_, created_at_ms)| {
+                now_ms.abs_diff(created_at_ms) < MAX_UNLOCKED_RUN_DURATION_MS
+            })
+        })
+    }))
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RemovalTime {
     /// Chains without a finished backup stay, because nothing replaces them yet.
@@ -264,6 +285,7 @@ async fn remove_old_chains(
             }
             None if time == RemovalTime::BeforeFullBackup => {}
             _ if chain.created_at_ms > oldest_kept_ms => {}
+            _ if has_running_backup(&chain.location, source.started_at_ms).await? => {}
             _ => chain.location.remove_directory().await?,
         }
     }

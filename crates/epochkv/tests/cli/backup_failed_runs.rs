@@ -1,8 +1,9 @@
 //! What a backup that has failed or was killed leaves for the next one.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use super::runner::{Runner, run_command};
 use crate::common::get_binary_path;
@@ -78,6 +79,51 @@ async fn series_removes_the_files_of_a_killed_run_and_not_those_of_a_running_one
     assert!(runner.run_json("backup series --series", 0)["base"].is_string());
     assert!(!killed_chain.exists());
     assert_eq!(runner.run_json("restore --dry-run series", 0)["key_count"], 1);
+}
+
+/// Starts a series with a killed full backup, and returns the path of that backup's claim.
+fn create_unfinished_chain(runner: &Runner) -> PathBuf {
+    run_with_size_limit(runner, FULL_BACKUP_LINE, false);
+    let chain = list_entries(runner.get_path("series")).remove(0);
+    list_entries(chain).remove(0).join("unfinished")
+}
+
+/// Renames the backup of `claim` as if it had started `age` ago, and returns the new path of `claim`.
+fn set_backup_age(claim: &Path, age: Duration) -> PathBuf {
+    let time = humantime::format_rfc3339_seconds(SystemTime::now() - age).to_string();
+    let backup = claim.parent().unwrap();
+    let renamed = backup.with_file_name(format!("000001-{}", time.replace(['-', ':'], "")));
+    fs::rename(backup, &renamed).unwrap();
+    renamed.join("unfinished")
+}
+
+#[tokio::test]
+async fn series_keeps_a_recent_run_of_a_release_that_takes_no_lock() {
+    let runner = start_source().await;
+    let claim = set_backup_age(&create_unfinished_chain(&runner), Duration::from_hours(1));
+    fs::write(&claim, "").unwrap();
+    runner.run_line(FULL_BACKUP_LINE, 0);
+    assert!(claim.exists(), "the run was removed as abandoned");
+    runner.run_line(format!("{FULL_BACKUP_LINE} --keep-chains 1"), 0);
+    assert!(claim.exists(), "the run was removed as an old chain");
+
+    let claim = set_backup_age(&claim, Duration::from_hours(25));
+    runner.run_line(format!("{FULL_BACKUP_LINE} --keep-chains 1"), 0);
+    assert!(!claim.exists());
+}
+
+#[tokio::test]
+async fn keep_chains_removes_no_chain_while_its_writer_runs() {
+    let runner = start_source().await;
+    let claim = set_backup_age(&create_unfinished_chain(&runner), Duration::from_hours(25));
+    let file = File::open(&claim).unwrap();
+    file.lock().unwrap();
+    runner.run_line(format!("{FULL_BACKUP_LINE} --keep-chains 1"), 0);
+    assert!(claim.exists());
+
+    file.unlock().unwrap();
+    runner.run_line(format!("{FULL_BACKUP_LINE} --keep-chains 1"), 0);
+    assert_eq!(list_entries(runner.get_path("series")).len(), 1);
 }
 
 #[tokio::test]
