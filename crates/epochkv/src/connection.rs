@@ -27,7 +27,7 @@ pub struct ConnectionOptions {
     /// The gRPC addresses of some nodes, separated by commas; overrides --cluster, unless it comes from the variable and
     /// --cluster from the command line
     #[arg(long, global = true, env = "EPOCHKV_ENDPOINTS", value_delimiter = ',')]
-    #[arg(value_name = "HOST:PORT", value_parser = parse_endpoint)]
+    #[arg(value_name = "HOST:PORT", value_parser = |text: &str| parse_endpoint(text.trim()))]
     pub endpoints: Vec<String>,
     /// Use only the nodes of this cluster [default: that of a majority of the endpoints]
     #[arg(long, global = true, env = "EPOCHKV_CLUSTER_ID", value_name = "ID")]

@@ -13,6 +13,13 @@ fn list_addresses(runner: &Runner) -> Vec<String> {
 }
 
 #[tokio::test]
+async fn endpoint_list_may_have_spaces_after_its_commas() {
+    let runner = Runner::start(1).await;
+    let endpoints = format!("127.0.0.1:0, {}", list_addresses(&runner)[0]);
+    run_command(runner.create_command("put a 1 --timeout 1m").args(["--endpoints", &endpoints]), 0);
+}
+
+#[tokio::test]
 async fn init_of_an_emptied_node_is_refused_while_its_seeds_are_down() {
     let runner = Runner::start(3).await;
     runner.run_line("put a 1", 0);
