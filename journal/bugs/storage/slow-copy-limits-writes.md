@@ -11,6 +11,9 @@ and logs them at the end. That equals a late arrival, so the replay and the form
 
 Logging the received parts again, without a restart, was rejected: it would hold every image twice in memory. Buffering every snapshot would pause every catch-up at the end of each range.
 
+**Changed test.** The earlier test of this schedule required an excessive backlog, which the fix removes. So nothing covered `record_snapshot_part` any longer.
+`excessive_backlog_makes_no_node_slow_while_a_snapshot_arrives` gets that backlog from slow checkpoints, and `node_slow` is 1 without the call. Four schedules with a full disk reached no such backlog.
+
 ## Record
 
 - Class: B

@@ -112,9 +112,8 @@ fn log_stays_within_its_bound_while_snapshots_cannot_be_written() {
     }
 }
 
-/// A checkpoint cannot truncate the logged parts of an arriving snapshot.
-#[test]
-fn slowly_arriving_snapshot_limits_no_writes_and_makes_no_node_slow() {
+/// Starts a cluster whose third node is rebuilding, and already votes in some ranges.
+fn start_slow_rebuild() -> Cluster {
     let mut cluster = start_cluster();
     run_load(&mut cluster, 40);
     // Each range has 1.25 MB, so the rebuild lasts beyond the load.
@@ -124,6 +123,22 @@ fn slowly_arriving_snapshot_limits_no_writes_and_makes_no_node_slow() {
     cluster.machines[2] = Default::default();
     cluster.start_node(2);
     cluster.run_for(15);
+    cluster
+}
+
+#[test]
+fn excessive_backlog_makes_no_node_slow_while_a_snapshot_arrives() {
+    let mut cluster = start_slow_rebuild();
+    cluster.machines[2].job_step_count = 300;
+    run_load(&mut cluster, 400);
+    assert_ne!(cluster.get_counter(2, "log_backlog_limits_writes"), 0);
+    assert_eq!(cluster.get_counter(2, "node_slow"), 0);
+}
+
+/// A checkpoint cannot truncate the logged parts of an arriving snapshot.
+#[test]
+fn slowly_arriving_snapshot_limits_no_writes_and_makes_no_node_slow() {
+    let mut cluster = start_slow_rebuild();
     let applied_count = run_load(&mut cluster, 400);
     assert!(applied_count > 360, "applied_count {applied_count}");
     assert_ne!(cluster.get_counter(2, "snapshot_blocked_checkpoint"), 0);
