@@ -17,6 +17,9 @@ An extension without a limit would let a stalled range or a slow link fill the q
 
 **Remaining.** That delay exceeds the promised 8 s. The role `read` cannot extend a pause, so its export still fails once a round takes longer.
 
+**A distant command line.** Each round opens new connections for its pause, and waits only 1 s for the answer. A review suspected failures with TLS. Behind a proxy that charged two round trips per connection,
+backups of 8 ranges under transactions succeeded at round trips of 200, 400, 600 and 900 ms, in 4 to 20 s: the request outlasts that timeout. Exports without the role `admin`, which need the answer's delay, were not tried.
+
 ## Record
 
 - Class: B

@@ -163,6 +163,17 @@ mod tests {
         }
     }
 
+    /// An expected failure: the manual's 8 s for a watch event include the second until its drain is due.
+    #[test]
+    #[should_panic(expected = "the watch event is over 8 s late")]
+    fn pause_of_a_killed_backup_delays_no_watch_event_by_over_8_s() {
+        let mut pause = DrainPause::default();
+        let (committed_at_us, due_us) = (0, SECOND_US);
+        pause.request_pause(1, true, due_us);
+        let deadline_us = committed_at_us + 8 * SECOND_US;
+        assert!(pause.allows_drain(due_us, deadline_us), "the watch event is over 8 s late");
+    }
+
     #[test]
     fn only_an_administrator_extends_a_pause_and_only_its_own_running_one() {
         let find_end_s = |snapshot_id, is_admin, extension_s: u64| {
