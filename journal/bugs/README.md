@@ -43,6 +43,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A backup's further round releases all deferred drains at once](backups/further-pause-releases-all-drains.md) | Open |
 | C | [A chain with missing files displaced a whole one](backups/broken-chain-counts-as-kept.md) | Fixed |
 | C | [A deleted key of the target made the restore of an old backup refuse](backups/restore-refused-deleted-keys.md) | Fixed |
+| C | [A series run removed a running backup](backups/series-removes-running-backup.md) | Fixed |
 | C | [An interrupted backup delayed watch events by 17 s](backups/interrupted-backup-delays-watches.md) | Partly fixed after 0.4.0 |
 
 ## clients
@@ -79,6 +80,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [Python's `load_endpoints` omits the file's `cluster_id`](clients/python-stale-cluster-file.md) | Fixed |
 | C | [Python's writes were refused after a clock correction](clients/python-cached-future-time.md) | Fixed |
 | C | [Writes ran past their timeout](clients/write-exceeds-timeout.md) | Fixed |
+| C | [`--endpoints "a:1, b:2"` was refused](clients/endpoints-with-spaces.md) | Fixed |
 
 ## cluster-identity
 
@@ -232,6 +234,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [The manual's `durable_marker` settings stopped a node under the systemd unit](operations/durable-marker-fails-under-systemd.md) | Fixed |
 | C | [A lost disk, refused connections and a read-only directory were not reported](operations/unreported-disk-and-connections.md) | Fixed |
 | C | [A scraper of Prometheus's classic format rejected the metrics](operations/metric-type-info.md) | Fixed |
+| C | [A stalled range raised no critical alert if its last member was cut off](operations/cut-off-member-masks-stall.md) | Fixed |
 | C | [A table's output error was ignored](operations/table-output-error.md) | Fixed |
 | C | [An isolated empty node stayed ready, and a changed region was silent](operations/unreported-node-problems.md) | Fixed |
 | C | [An isolated node made the status `stalled`, although every key served](operations/isolated-node-reports-stalled-key.md) | Fixed |
