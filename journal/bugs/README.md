@@ -326,6 +326,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [The guard's own errors made go-redis apply writes four times](redis/go-redis-refusals-cause-resend.md) | Fixed |
 | A | [The guards against resends refuse other libraries' commands, and miss a longer pause](redis/go-redis-guard-affects-other-libraries.md) | Partly fixed |
 | A | [The retry of an applied script got `ERR`](redis/script-retry-gets-size-error.md) | Fixed |
+| A | [The rule for streams let go-redis apply a plain pipeline twice](redis/go-redis-stream-rule-causes-resend.md) | Fixed |
 | A | [With no fault, go-redis applied a long pipeline's writes up to four times](redis/go-redis-resends-long-pipeline.md) | Partly fixed |
 | A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed for tokens |
 | A | [`EXEC` applied half of a transaction that had a time above 2^52 ms](redis/multi-incompatible-command-applies-half.md) | Fixed |
@@ -338,7 +339,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Each conflict of a script stored a copy of its keys' values](redis/script-conflicts-fill-cluster.md) | Fixed |
 | B | [One `..` instruction ran for 3 s through `__concat`](redis/script-concat-exceeds-cpu-limit.md) | Fixed |
 | B | [One `SCAN MATCH` blocked a node for seconds](redis/redis-match-blocks-node.md) | Fixed |
-| B | [The guard refused a third of go-redis's full-duplex commands](redis/go-redis-full-duplex-refused.md) | Partly fixed |
+| B | [The guard refused a third of go-redis's full-duplex commands](redis/go-redis-full-duplex-refused.md) | Open |
 | B | [The outcome of a script with many conflicts could never be learned](redis/script-chain-outlasts-timeout.md) | Fixed |
 | C | [A connection with many unknown transactions cancelled their IDs](redis/client-ids-cancelled-in-background.md) | Fixed |
 | C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Partly fixed |

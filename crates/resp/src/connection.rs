@@ -132,7 +132,7 @@ pub async fn serve_connection(
             }
         }
         // The last replies are not sent yet, so unread input is no further pipeline.
-        if connection.resend_guard.has_open_pipeline() && connection.may_end_pipeline() {
+        if connection.resend_guard.has_open_pipeline() && connection.has_answered_input() {
             let unread_size;
             (reader, writer, unread_size) = get_unread_size(reader, writer)?;
             if unread_size == 0 {
@@ -464,12 +464,6 @@ impl<'a> Connection<'a> {
             && self.refused_commands.get_count() == 0
             && self.input.is_empty()
             && !self.decoder.has_partial_command()
-    }
-
-    /// Returns whether an empty socket ends the pipeline of the [`ResendGuard`].
-    fn may_end_pipeline(&self) -> bool {
-        let has_admitted_input = !(self.is_input_blocked || self.is_discarding_input());
-        self.has_answered_input() || (has_admitted_input && self.session.may_stream_commands())
     }
 
     /// Returns whether the socket has taken the reply of every received command.

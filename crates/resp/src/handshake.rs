@@ -228,8 +228,6 @@ impl ClientState {
             ("setinfo", [attribute, value]) => {
                 if attribute.eq_ignore_ascii_case(b"lib-name") {
                     self.library = ClientLibrary::from_name(value);
-                } else if attribute.eq_ignore_ascii_case(b"lib-ver") {
-                    self.library.record_version(value);
                 }
                 Ok(Reply::OK)
             }

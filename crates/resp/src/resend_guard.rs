@@ -9,8 +9,8 @@
 //! A pause of the network between two commands looks like the end of a pipeline, so a write also counts for the following
 //! pipelines, until both timeouts of its own have passed.
 //!
-//! From 9.23 it can also stream commands, which looks like a pipeline on a slow link. For those versions, a pipeline ends whenever
-//! the node has admitted all input. Their timeouts of 5 s leave 2.2 s for the transfer.
+//! From 9.23 it can also stream commands (`FullDuplex`). The node cannot distinguish that stream from a pipeline on a slow link,
+//! so it gets the same refusals.
 
 use std::time::{Duration, Instant};
 
@@ -21,8 +21,6 @@ use super::reply::Reply;
 /// The cause of a refusal.
 pub const CUT_OFF: &str =
     "go-redis would resend a pipeline that takes this long; split it, or use ONCE";
-/// The first major and minor version of go-redis with `FullDuplex`.
-const MIN_STREAMING_VERSION: [u64; 2] = [9, 23];
 const MAX_FAILURE_TEXTS_PER_SECOND: usize = 128;
 
 /// What a connection's commands show about its library.
@@ -33,8 +31,6 @@ pub enum ClientLibrary {
     /// It has sent `hello` in lower case, and only commands of a handshake since.
     GoRedisOrIoredis,
     GoRedis,
-    /// go-redis from [`MIN_STREAMING_VERSION`].
-    StreamingGoRedis,
     RedisPy,
     Other,
 }
@@ -46,15 +42,6 @@ impl ClientLibrary {
             _ if name.starts_with(b"go-redis") => Self::GoRedis,
             _ if name.starts_with(b"redis-py") => Self::RedisPy,
             _ => Self::Other,
-        }
-    }
-
-    /// Notes the `version` in `CLIENT SETINFO`, which follows the name.
-    pub fn record_version(&mut self, version: &[u8]) {
-        let version = String::from_utf8_lossy(version);
-        let numbers = version.split('.').map_while(|number| number.parse::<u64>().ok());
-        if *self == Self::GoRedis && numbers.ge(MIN_STREAMING_VERSION) {
-            *self = Self::StreamingGoRedis;
         }
     }
 
@@ -116,7 +103,7 @@ pub struct ResendGuard {
     write_started_at: Option<Instant>,
     /// Whether the further commands of the pipeline are refused.
     is_cut_off: bool,
-    /// Whether all commands that have reached the socket are answered, or admitted if the client can stream.
+    /// Whether all commands that have reached the socket are answered.
     is_answered: bool,
 }
 

@@ -67,12 +67,7 @@ impl<'a> Session<'a> {
 
     /// Returns whether the client's library sends a whole pipeline again after a timeout.
     pub fn resends_pipelines(&self) -> bool {
-        matches!(self.client.library, ClientLibrary::GoRedis | ClientLibrary::StreamingGoRedis)
-    }
-
-    /// Returns whether such a library can also send commands while it awaits replies, with a timeout for each reply.
-    pub fn may_stream_commands(&self) -> bool {
-        self.client.library == ClientLibrary::StreamingGoRedis
+        self.client.library == ClientLibrary::GoRedis
     }
 
     /// Returns whether a `WATCH` of redis-py has not succeeded. After its error, that library returns the connection to its

@@ -6,18 +6,17 @@ Found by an independent test of the clients, by a model, with go-redis 9.24.1. N
 
 **Cause.** The guard assumed that go-redis sends only after all replies. From 9.23 it can stream, so the connection always had an unanswered command, and counted as one long pipeline.
 
-**Fix.** If `CLIENT SETINFO LIB-VER` is at least 9.23, a pipeline ends whenever the node has admitted all input. Such a client is cut off only after the node has been behind for 2 s.
+**Attempt, reverted.** If `CLIENT SETINFO LIB-VER` was at least 9.23, a pipeline ended whenever the node had admitted all input. All 5,390 commands of one run then succeeded.
 
-A stream and a pipeline on a slow link send the same bytes at the same times, so the rule must cover both. It [failed for go-redis 9.7](lower-case-guard-breaks-other-clients.md), whose timeout of 3 s leaves 0.2 s beside a stalled command.
-The default timeout is 5 s from 9.22, which leaves 2.2 s. Counting from the oldest unanswered command was not built: it would refuse a stream's healthy commands during each stall.
+A stream and a pipeline on a slow link send the same bytes at the same times, so the rule covered both. It had [failed for go-redis 9.7](lower-case-guard-breaks-other-clients.md), whose timeout of 3 s leaves 0.2 s beside a stalled command.
+The guess was that the default timeout of 5 s from 9.22 leaves enough. It does not: [plain pipelines applied twice](go-redis-stream-rule-causes-resend.md) during a stall, which is worse than a refusal.
 
-With the fix, all 5,390 commands of one run succeeded.
+Counting from the oldest unanswered command was not built: it would refuse a stream's healthy commands during each stall, and a pipeline whose first commands succeed would again exceed its timeout.
 
-**Remaining.** With `DisableIdentity` the node sees no version, and still refuses a stream. The expected failure is `busy_connection_that_looks_like_go_redis_gets_no_refusal`.
+**Workaround.** Leave `FullDuplex` off, or use `ONCE` for every write.
 
 ## Record
 
 - Class: B
-- State: Partly fixed
-- Test: `full_duplex_stream_of_go_redis_gets_no_refusal`
-- Cost of the fix: A pipeline of 9.23 or later is resent if a command reaches its timeout and the transfer after the client's send takes over 2.2 s. Each batch of its commands has one more `ioctl`.
+- State: Open
+- Test: `full_duplex_stream_of_go_redis_gets_no_refusal`, an expected failure

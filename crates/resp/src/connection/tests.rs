@@ -512,8 +512,7 @@ async fn long_pipeline_of_go_redis_without_its_name_in_upper_case_is_answered_wi
     assert_unnamed_pipeline_ends_in_time("SET").await;
 }
 
-/// A known issue: ioredis 6 without a token, its name and its ready check starts like go-redis, and so does a stream of
-/// go-redis without its name.
+/// A known issue: ioredis 6 without a token, its name and its ready check starts like go-redis.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "was refused")]
 async fn busy_connection_that_looks_like_go_redis_gets_no_refusal() {
@@ -541,10 +540,39 @@ fn format_go_redis_handshake(version: &str) -> String {
     format!("client setinfo LIB-NAME go-redis(,go1.26)\r\nclient setinfo LIB-VER {version}")
 }
 
+/// A known issue: the node cannot distinguish a `FullDuplex` stream from a pipeline on a slow link.
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "was refused")]
 async fn full_duplex_stream_of_go_redis_gets_no_refusal() {
-    for version in ["9.23.0-beta.1", "9.24.1", "10.0.0"] {
-        assert_stream_gets_no_refusal(&format_go_redis_handshake(version)).await;
+    assert_stream_gets_no_refusal(&format_go_redis_handshake("9.24.1")).await;
+}
+
+/// The pipeline arrives in five parts within 1.7 s, and the node answers no request. With `max_command_count` 4, the last part
+/// also blocks the input.
+#[tokio::test(start_paused = true)]
+async fn stalled_pipeline_of_go_redis_on_a_slow_link_fails_within_3_s_of_its_first_part() {
+    const PART_COUNT: usize = 5;
+    for version in ["9.7.3", "9.23.0-beta.1", "9.24.1", "10.0.0"] {
+        for max_command_count in [100, 4] {
+            let mut connection = TestConnection::with_command_limit(max_command_count);
+            let handshake = format_go_redis_handshake(version);
+            run_pipeline(&mut connection, &format!("{handshake}\r\n")).await;
+            let resend_time = get_time() + Duration::from_secs(3);
+            let mut unanswered_requests = Vec::new();
+            for index in 0..PART_COUNT {
+                let command = format!("set {index} 1\r\n");
+                unanswered_requests.extend(connection.submit_commands(&command).await);
+                connection.run_connection(Duration::from_millis(400)).await;
+            }
+            connection.run_connection(resend_time - get_time() - Duration::from_millis(100)).await;
+            for index in 0..PART_COUNT {
+                assert!(
+                    connection.has_unread_reply(),
+                    "write {index} has no reply: version {version}, max_command_count {max_command_count}"
+                );
+                assert!(connection.read_line().starts_with("-UNKNOWN "));
+            }
+        }
     }
 }
 
