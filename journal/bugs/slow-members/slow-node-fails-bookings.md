@@ -12,7 +12,8 @@ stalls last. A proposer reads its input before its promise advances. [Bookings b
 
 **Undone: leaving after two growing stalls.** On 45 machines that rule fired for a node whose host withheld over half of its CPU time. The node left three times in 90 s, and its ranges stalled for seconds around
 the returns, so the bookings' p99 was 3.7 s in every region. [The measurements](../../where-the-time-goes.md#a-rule-that-was-undone) compare both builds. [The stall at a return](return-stalls-ranges.md) is fixed since. [Measured again](../../return-of-a-member.md#leaving-after-two-growing-stalls), the rule had no consistent gain.
-Without it, `node_with_half_of_the_cpu_time_that_it_needs_leaves_its_range_and_still_serves_as_an_origin` is expected to fail, and no passing test shows that a node which has left gets no votes.
+Without it, `node_with_half_of_the_cpu_time_that_it_needs_leaves_its_range_within_two_seconds` is expected to fail, and no passing test shows that a node which has left gets no votes.
+The script's other two limits are expected failures of their own: 1,696 bookings of other origins fail against a limit of 30, and some still fail in the last 500 ms of the load.
 
 **What remains.** At 70% of the capacity, bookings can fail for about ten seconds after a node has suddenly lost half of the CPU time that it needs.
 `node_that_suddenly_loses_most_of_its_cpu_time_fails_no_booking` is expected to fail.

@@ -153,12 +153,8 @@ fn slow_down_cpu(node: u32) -> Script {
 
 /// The node needs almost a third of a CPU, and gets a sixth. Until it has left its range, its own clients depend on their
 /// hedges, and those of a few keys on a retry. The script has neither.
-///
-/// An expected failure: the node leaves its range only after 1.2 s of stalls have accumulated.
-#[test]
-#[should_panic(expected = "unexpected status")]
-fn node_with_half_of_the_cpu_time_that_it_needs_leaves_its_range_and_still_serves_as_an_origin() {
-    let report = run_bookings(
+fn run_bookings_with_half_of_the_needed_cpu_time(checks: Script) -> RunReport {
+    run_bookings(
         CpuCosts {
             request_us: 40,
             input_us: 5,
@@ -166,14 +162,31 @@ fn node_with_half_of_the_cpu_time_that_it_needs_leaves_its_range_and_still_serve
             slowdown_factor: 6,
             queue_event_us: 0,
         },
-        &[
-            send_bookings(800, &Vec::from_iter(1..=10)),
-            slow_down_cpu(SLOW_NODE),
-            check_slowness(FAULT_MS + 2_000),
-        ],
-    );
+        &[send_bookings(800, &Vec::from_iter(1..=10)), slow_down_cpu(SLOW_NODE), checks],
+    )
+}
+
+/// An expected failure: the node leaves its range only after 1.2 s of stalls have accumulated.
+#[test]
+#[should_panic(expected = "unexpected status")]
+fn node_with_half_of_the_cpu_time_that_it_needs_leaves_its_range_within_two_seconds() {
+    run_bookings_with_half_of_the_needed_cpu_time(check_slowness(FAULT_MS + 2_000));
+}
+
+/// An expected failure: about half of the bookings after the fault fail.
+#[test]
+#[should_panic(expected = "failure_count")]
+fn node_with_half_of_the_cpu_time_that_it_needs_fails_few_bookings_of_other_origins() {
+    let report = run_bookings_with_half_of_the_needed_cpu_time(Script::new());
     let failure_count = count_failures(&report, |origin| origin != SLOW_NODE);
     assert!(failure_count < 30, "Liveness at {FAULT_MS} ms: failure_count {failure_count}");
+}
+
+/// An expected failure: bookings still fail at the end of the load.
+#[test]
+#[should_panic(expected = "no result")]
+fn node_with_half_of_the_cpu_time_that_it_needs_still_serves_as_an_origin() {
+    let report = run_bookings_with_half_of_the_needed_cpu_time(Script::new());
     let latency_ms = find_max_latency_ms(&report, END_MS - 500);
     assert!(latency_ms < 2_600, "Liveness at {END_MS} ms: latency_ms {latency_ms}");
 }
