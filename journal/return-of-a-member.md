@@ -37,6 +37,29 @@ The simulator, with five nodes at Delmora's delays, twelve ranges, 2.9 MB of mis
 - It also probed from the first request, and put off every report by a tick. That moved the timing of all moves, and five unrelated scripts failed, two of them by under 6% of their latency limits.
   Now a snapshot that arrives within a round trip and 200 ms needs no probe.
 
+## A channel that never drains
+
+The first version [waited forever](bugs/slow-members/return-waits-for-overloaded-channel.md) if the records exceeded the link's rate. The wait is only an optimization, so it now ends when the channel makes no progress.
+Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| A fixed limit on the wait | Every copy that takes longer would stall its ranges again. |
+| Wait only while the lag falls | The lag grows by a second per second while the first snapshots arrive, since the probes are queued behind them. |
+| Stop the unreported streams, and follow fewer ranges at once | It could avoid the stalls too, but repeats copies and needs a window per donor. |
+| **Wait while the lag falls, or snapshots are most of the bytes** | Chosen. The count of bytes also works without probes, at cluster version 5. |
+
+That alone failed the script. After 3 s of waiting, the lag exceeded the 2 s of an opening, so the node was dropped, changed its donor, and waited again. The wait for the last snapshot at version 5 had the same loop,
+although its channel progressed. So the first failed wait or stalled stream of records now ends all waiting, until the node has no catch-up left.
+
+The table shows whether the simulated node votes in all twelve ranges after 30 s, with every bulk channel at 100 kB/s. The scripts were first written at 200%, where version 5 fails without any wait too. They use 170%.
+
+| Writes, as a share of one channel's rate | 150% | 170% | 200% | 300% |
+|---|---|---|---|---|
+| No wait | Yes | At version 5 | No | No |
+| The unlimited wait | At version 5 | No | No | No |
+| The fix | Yes | Yes | At version 6 | No |
+
 ## Leaving after two growing stalls
 
 [That rule](where-the-time-goes.md#a-rule-that-was-undone) was measured again with the fix: ten simulated nodes, 400 bookings/s for 24 s, and one node that needs about 0.3 of a CPU. No other origin failed a booking.

@@ -484,6 +484,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A node with a stalled disk answered no request](slow-members/stalled-disk-no-answer.md) | Fixed |
 | B | [A node with too little CPU time failed its region's bookings](slow-members/slow-node-fails-bookings.md) | Partly fixed after 0.4.0 |
 | B | [A raised failure timeout and a slow disk caused endless switches](slow-members/raised-timeout-switch-loop.md) | Fixed |
+| B | [A returning member never voted while the writes exceeded its donor's link](slow-members/return-waits-for-overloaded-channel.md) | Fixed after 0.4.0 |
 | B | [A slow member postponed a catch-up that its range needed](slow-members/slow-member-stalls-range.md) | Fixed |
 | B | [A slow member postponed its copy because it counted a lost voter](slow-members/slow-member-counts-lost-voter.md) | Fixed |
 | B | [Members disagree about who is distant, and switch without end](slow-members/distant-member-flaps.md) | Fixed |

@@ -426,7 +426,7 @@ impl Node {
                 encode_into(&PeerMessage::<()>::BulkProbeAnswer { sent_at_us }, body)
             }
             PeerMessage::BulkProbeAnswer { sent_at_us } => {
-                self.catch_ups.record_probe_answer(sender, sent_at_us, self.context.get_time_us())
+                self.catch_ups.record_probe_answer(sender, sent_at_us, &self.context)
             }
             PeerMessage::ExpiredTimes(times) => self.context.record_expired_times(times),
             PeerMessage::Gossip(gossip) => {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use epochkv_consensus::{DiskTrust, Epoch, LogPosition, NodeId, RangeId};
 use rustc_hash::FxHashMap;
 
+use super::backlog_progress::DeliveredBytes;
 use super::catch_up::{CatchUp, lacks_state};
 use super::copy_progress::CopyProgress;
 use super::donor::MIN_PART_COST_BYTES;
@@ -54,6 +55,9 @@ pub(crate) struct CatchUps {
     donor_channels: DonorChannels,
     /// The ranges that have caught up since the last flush, and have not reported that.
     caught_up_ranges: Vec<RangeId>,
+    /// No report waits for prompt records, because a channel has made no progress, or the records of a running donor have
+    /// stalled. Each further wait could leave a lag above the timeout of an opening. It ends with the last catch-up.
+    reports_immediately: bool,
     /// See [`Self::restart_snapshots_before`]. It ends with the last catch-up.
     buffers_snapshots: bool,
     /// When a snapshot last replaced a missing or quarantined replica.
@@ -237,6 +241,7 @@ impl CatchUps {
             context.set_receiving_exempt_records(false);
             self.arriving_ranges.clear();
             self.buffers_snapshots = false;
+            self.reports_immediately = false;
         }
         let streams =
             self.awaiting_snapshot.iter().filter_map(|id| self.by_range.get(id)?.stream.as_ref());
@@ -272,24 +277,30 @@ impl CatchUps {
         std::mem::take(&mut self.caught_up_ranges)
     }
 
-    pub fn record_probe_answer(&mut self, donor: NodeId, sent_at_us: u64, now_us: u64) {
-        self.donor_channels.record_arrival(donor, Some(sent_at_us), now_us);
+    pub fn record_probe_answer(&mut self, donor: NodeId, sent_at_us: u64, context: &NodeContext) {
+        self.donor_channels.record_arrival(
+            donor,
+            Some(sent_at_us),
+            DeliveredBytes::default(),
+            context,
+        );
     }
 
-    /// Tells the members that `range` has caught up, once its donor's records arrive promptly or the range needs it.
+    /// Tells the members that `range` has caught up, once a wait for prompt records is over or the range needs it.
     ///
     /// The members then name this node, and wait until it has opened the successor. That needs every record up to the
     /// closing, so the range would stall for as long as those are queued.
     pub fn report_catch_up_if_due(&mut self, range: &mut Range, context: &mut NodeContext) {
         if range.data.volatile.unreported_since_us.is_some()
-            && (self.is_stream_prompt(range, context) || !range.can_postpone_report(context))
+            && (self.is_report_due(range, context) || !range.can_postpone_report(context))
         {
             range.report_catch_up(context);
         }
     }
 
-    /// Returns whether the records of `range`, whose catch-up is unreported, arrive promptly, and renews that measurement.
-    fn is_stream_prompt(&mut self, range: &Range, context: &NodeContext) -> bool {
+    /// Returns whether the records of `range`, whose catch-up is unreported, arrive promptly, or will not do so before a
+    /// report has ended streams. It renews that measurement.
+    fn is_report_due(&mut self, range: &Range, context: &NodeContext) -> bool {
         let stream = self.find_stream(range.data.id).filter(|stream| stream.is_following());
         let Some((&IncomingStream { donor, requested_at_us, .. }, since_us)) =
             stream.zip(range.data.volatile.unreported_since_us)
@@ -298,7 +309,12 @@ impl CatchUps {
         };
         let is_pending = self.donor_queues.has_pending_snapshot(donor);
         self.donor_channels.request_probe(donor, requested_at_us, is_pending, context);
-        self.donor_channels.is_prompt(donor, since_us, is_pending, context)
+        if self.donor_channels.is_prompt(donor, since_us, is_pending, context) {
+            return true;
+        }
+        self.reports_immediately |=
+            !self.donor_channels.is_progressing(donor, context.get_time_us());
+        self.reports_immediately
     }
 
     /// Applies `item`, unless the stream `stream_id` from `donor` has ended.
@@ -325,7 +341,11 @@ impl CatchUps {
             .filter(|stream| (stream.donor, stream.id, stream.reset_count) == current);
         // The first item answers the request, like a probe.
         let requested_at_us = stream.as_ref().map(|stream| stream.requested_at_us);
-        self.donor_channels.record_arrival(donor, requested_at_us, context.get_time_us());
+        let delivered = match part_bytes.filter(|_| stream.is_some()) {
+            Some(snapshot_bytes) => DeliveredBytes { snapshot_bytes, other_bytes: 0 },
+            None => DeliveredBytes { snapshot_bytes: 0, other_bytes: compute_part_bytes(&item) },
+        };
+        self.donor_channels.record_arrival(donor, requested_at_us, delivered, context);
         let Some(stream) = stream else {
             self.charge_discarded_item(id, &item, context);
             return None;
@@ -356,7 +376,7 @@ impl CatchUps {
                 if matches!(event, Some(StreamEvent::CaughtUp)) {
                     let range = ranges.find_mut(id)?;
                     // A donor that sends no snapshot sends no records either.
-                    match !self.is_following(id) || self.is_stream_prompt(range, context) {
+                    match !self.is_following(id) || self.is_report_due(range, context) {
                         true => range.report_catch_up(context),
                         false => self.caught_up_ranges.push(id),
                     }
@@ -487,6 +507,9 @@ impl CatchUps {
             self.enqueue_range(id);
         } else if catch_up.detect_stall(range, &mut self.donor_channels, context) {
             context.count_event("transfer_restarted");
+            self.reports_immediately |= (catch_up.stream.as_ref()).is_some_and(|stream| {
+                stream.is_following() && !context.links.is_suspected(stream.donor)
+            });
             self.stop_stream(id, context);
         }
     }

@@ -340,7 +340,7 @@ impl IncomingStream {
     }
 }
 
-pub(super) fn compute_part_bytes(part: &SnapshotPart) -> u64 {
+pub(super) fn compute_part_bytes(part: &impl serde::Serialize) -> u64 {
     postcard::experimental::serialized_size(part).expect("every field has a postcard encoding")
         as u64
 }

@@ -7,6 +7,7 @@
 //! [`CatchUps`] is the receiving side for all ranges of a node, and [`Donor`] the sending side. The work of each message,
 //! flush and tick is bounded, whatever the count of ranges that are behind.
 
+mod backlog_progress;
 mod catch_up;
 mod copy_progress;
 mod donor;

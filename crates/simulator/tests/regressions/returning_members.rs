@@ -5,7 +5,7 @@ use std::ops::Range;
 use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{Command, Condition, Operation};
-use epochkv_node::Request;
+use epochkv_node::{ClusterVersion, Request};
 use epochkv_simulator::{Action, NodeFault, RunReport, Scenario};
 
 use super::scripts::*;
@@ -44,14 +44,18 @@ fn send_measured_puts(times_ms: Range<u64>) -> Script {
     times_ms.step_by(20).map(send_put).collect()
 }
 
-fn create_scenario(parts: &[Script]) -> Scenario {
+fn split_ranges() -> Script {
     let keys = (1..RANGE_COUNT).map(|index| format!("range-{index:02}").into()).collect();
+    send_command(START_MS, ORIGIN, ConfigCommand::Split { keys, reason: "test".into() })
+}
+
+fn create_scenario(parts: &[Script]) -> Scenario {
     let missed_puts = (0..4 * RANGE_COUNT).map(|index| {
         let action = Action::SendOnce(NodeId(ORIGIN), create_put("large", index, 60_000));
         ((ABSENCE_MS + 50 * index) * 1000, action)
     });
     let script = [
-        send_command(START_MS, ORIGIN, ConfigCommand::Split { keys, reason: "test".into() }),
+        split_ranges(),
         send_measured_puts(FAULT_MS..END_MS),
         missed_puts.collect(),
         parts.concat(),
@@ -130,6 +134,53 @@ fn member_that_is_behind_is_named_at_once_when_the_majority_needs_it() {
     let report = run_passing_scenario(create_scenario(&script));
     let latency_ms = find_max_latency_ms(&report, END_MS - 5_000);
     assert!(latency_ms < 700, "Liveness at {END_MS} ms: latency_ms {latency_ms}");
+}
+
+/// The writes overwrite one key per range, at `load_percent` of the rate of each bulk channel.
+fn create_overloaded_channel_scenario(load_percent: u64) -> Scenario {
+    const CHANNEL_BYTES_PER_S: u64 = 100_000;
+    const LOAD_END_MS: u64 = RETURN_MS + 30_000;
+    const INTERVAL_MS: u64 = 50;
+    let send_put = |time_ms: u64| {
+        let index = time_ms / INTERVAL_MS;
+        let mut request =
+            create_put("large", index, load_percent * CHANNEL_BYTES_PER_S * INTERVAL_MS / 100_000);
+        if let Request::Write(command) = &mut request {
+            command.key = format!("range-{:02}/large", index % RANGE_COUNT).into();
+        }
+        (time_ms * 1000, Action::SendOnce(NodeId(ORIGIN), request))
+    };
+    let script = [
+        split_ranges(),
+        restart_node(NodeFault::Kill),
+        limit_bulk_channel(CHANNEL_BYTES_PER_S),
+        (ABSENCE_MS..LOAD_END_MS).step_by(INTERVAL_MS as usize).map(send_put).collect(),
+        create_script(LOAD_END_MS, Action::CheckReadiness(NodeId(RETURNING_NODE), true)),
+    ];
+    create_idle_scenario(PinnedProtocol::Timestamp, &script).with_delmora_regions(1)
+}
+
+#[test]
+fn restarted_node_votes_although_the_writes_exceed_the_rate_of_its_bulk_channel() {
+    run_passing_scenario(create_overloaded_channel_scenario(170));
+}
+
+#[test]
+fn restarted_node_votes_at_version_5_although_the_writes_exceed_the_rate_of_its_bulk_channel() {
+    let scenario = create_overloaded_channel_scenario(170);
+    run_passing_scenario(Scenario {
+        is_upgrade: true,
+        genesis_version: ClusterVersion::V5,
+        upgrade_start_us: scenario.duration_us,
+        ..scenario
+    });
+}
+
+/// An expected failure: all ranges follow one donor at once, so each closing arrives after the timeout of the opening.
+#[test]
+#[should_panic(expected = "is_ready of node 1")]
+fn restarted_node_votes_although_the_writes_are_three_times_the_rate_of_every_bulk_channel() {
+    run_passing_scenario(create_overloaded_channel_scenario(300));
 }
 
 #[test]
