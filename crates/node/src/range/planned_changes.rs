@@ -178,8 +178,8 @@ impl Range {
         report_unreachable_learners(epoch.range, &learners, context);
         let failures = &mut self.data.volatile.coordination.learner_failures;
         if let Some(&node) = learners.iter().find(|&&node| {
-            failures.detect_repeated_failure(node, MIN_MOVE_TIMEOUT_US, context)
-                || has_outage(node, MIN_MOVE_TIMEOUT_US, context)
+            has_outage(node, MIN_MOVE_TIMEOUT_US, context)
+                || failures.detect_repeated_failure(node, MIN_MOVE_TIMEOUT_US, context)
         }) {
             return Readiness::Unreachable(node);
         }

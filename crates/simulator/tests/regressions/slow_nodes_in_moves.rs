@@ -77,11 +77,10 @@ fn slow_spare_node_replaces_an_unreachable_member() {
 
 /// Runs `script` after node 4 has joined the region of node 2. A copy of the key range takes about 100 s.
 fn run_with_long_copy(script: &[Script]) -> RunReport {
-    run_with_long_copy_in_regions(&[0, 1, 2, 1, 1], script)
+    run_with_long_copy_in_regions(&[0, 1, 2, 1, 1], 200_000, script)
 }
 
-fn run_with_long_copy_in_regions(regions: &[usize], script: &[Script]) -> RunReport {
-    let end_ms = 200_000;
+fn run_with_long_copy_in_regions(regions: &[usize], end_ms: u64, script: &[Script]) -> RunReport {
     let write_keys = |start_ms, value_size| {
         let keys = ["key-00", "key-01", "key-02", "key-03"].into_iter();
         let writes = keys.zip((start_ms..).step_by(200));
@@ -121,6 +120,21 @@ fn repair_with_a_long_copy_keeps_its_target_when_a_spare_joins() {
     assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 to 4");
 }
 
+/// Nodes 4 and 5 are the spares for node 2. Each pause causes a suspicion, but discards no copy.
+#[test]
+fn repair_with_a_long_copy_ends_although_its_targets_pause_repeatedly() {
+    let pause_spares = |time_ms| inject_fault(time_ms, &[4, 5], NodeFault::Pause, 1_500);
+    let script = [
+        create_script(2_500, Action::AddNode),
+        inject_fault(3_000, &[2], NodeFault::Kill, 300_000),
+        (15_000..290_000).step_by(21_000).flat_map(pause_spares).collect(),
+    ];
+    let report = run_with_long_copy_in_regions(&[0, 1, 2, 1, 1], 290_000, &script);
+    assert_ne!(report.load_counters.get_count("change_abandoned"), 0);
+    let members = list_members(&report);
+    assert!(!members.contains(&2), "members {members:?}");
+}
+
 /// The move to node 4 becomes a repair when node 2 fails. Node 5 is a spare node in a fourth region. The epoch is
 /// recorded before a restarted copy could end, and before balancing moves another replica to node 5.
 #[test]
@@ -130,7 +144,7 @@ fn repair_with_a_long_copy_stays_in_its_region() {
         inject_fault(3_000, &[2], NodeFault::Kill, 200_000),
         create_script(125_000, Action::RecordEpoch),
     ];
-    let report = run_with_long_copy_in_regions(&[0, 1, 2, 1, 3], &script);
+    let report = run_with_long_copy_in_regions(&[0, 1, 2, 1, 3], 200_000, &script);
     assert_eq!(report.recorded_epochs[0].reason, "replicas move from node 2 to 4");
 }
 
