@@ -359,6 +359,32 @@ fn log_of_a_full_disk_releases_the_files_of_a_burst() {
     assert!(disk.get_used_size() < 4 * SPARE_BYTES, "used_size {}", disk.get_used_size());
 }
 
+/// An expected failure: after a start, the log can prepare a file before it has received its spare space.
+#[test]
+#[should_panic(expected = "spare_bytes")]
+fn log_of_a_full_disk_releases_an_oversized_new_file() {
+    const SPARE_BYTES: u64 = 4_096;
+    let disk = MemoryFileSystem::new();
+    let (mut log, ..) = recover_log(&disk).unwrap();
+    let mut position = 0;
+    let mut write_batch = |log: &mut Log<MemoryFileSystem>| {
+        position += 1;
+        log.append(position, &[7; 200]).unwrap();
+        log.sync().unwrap();
+    };
+    let get_spare_bytes = |log: &Log<_>| disk.get_used_size().saturating_sub(log.get_size());
+    while get_spare_bytes(&log) < 10 * SPARE_BYTES {
+        write_batch(&mut log);
+    }
+    log.set_spare_space(SpareSpace { size: SPARE_BYTES, is_urgent: true });
+    for _ in 0..500 {
+        write_batch(&mut log);
+        let spare_bytes = get_spare_bytes(&log);
+        assert!(spare_bytes <= 2 * SPARE_BYTES, "spare_bytes {spare_bytes}");
+    }
+    assert_eq!(recover_log(&disk).unwrap().2.len() as u64, position);
+}
+
 #[test]
 fn a_full_disk_fails_the_sync_and_loses_nothing() {
     let disk = MemoryFileSystem::new();
