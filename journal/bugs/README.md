@@ -138,6 +138,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](disk-and-memory/empty-deltas-on-full-disk.md) | Partly fixed after 0.4.0 |
 | C | [A bulk load makes a healthy cluster refuse reads of several keys](disk-and-memory/bulk-load-refuses-multi-key-reads.md) | Fixed |
 | C | [A full node refused the default add on an existing counter](disk-and-memory/full-node-refuses-counter-adds.md) | Fixed |
+| C | [After a restart on a full disk, the log preallocates the last free space](disk-and-memory/restart-preallocates-free-space.md) | Open |
 | C | [The default `max_data_bytes` ignored `memory.high`](disk-and-memory/memory-high-ignored.md) | Fixed |
 
 ## expiry
@@ -278,7 +279,9 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A move to a slow node never ended, and blocked its range's repair](placement/slow-target-blocks-repair.md) | Fixed |
 | B | [A node that substituted for a dead one gave up no replica when it filled](placement/full-substitute-keeps-replicas.md) | Fixed |
 | B | [A refused balancing move blocked a repair](placement/refused-move-blocks-repair.md) | Fixed |
+| B | [A repair overfills a node whose own copy takes over 30 s](placement/slow-own-copy-lets-repair-overfill.md) | Open |
 | B | [A repair returned for ever to a target that failed during each copy](placement/repair-retries-failing-target.md) | Fixed |
+| B | [A repair with a long copy alternated for ever between briefly suspected targets](placement/repair-alternates-between-targets.md) | Fixed |
 | B | [A repaired replica became unusable through the move that removed it](placement/repaired-replica-quarantined-by-move.md) | Fixed |
 | B | [A waiting drain blocked the repair that it waited for](placement/waiting-drain-blocks-repair.md) | Fixed |
 | B | [Added nodes took no replica from a full node](placement/added-nodes-skip-a-node.md) | Partly fixed at 0.3.0 |
