@@ -336,6 +336,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [`INCRBY` reported a success that had not happened](redis/incrby-false-success.md) | Fixed |
 | A | [`RESOLVE` said `applied` for a script without effect](redis/resolve-confirms-script-without-effect.md) | Fixed |
 | A | [`table.insert` with a fractional index lost an element](redis/script-replaced-functions.md) | Fixed |
+| A | [go-redis resends a pipeline with an upload of over 3 s during a stall](redis/go-redis-long-upload-resent.md) | Open |
 | B | [A Redis connection kept its largest input buffer](redis/redis-input-buffer.md) | Fixed |
 | B | [A large Redis pipeline deadlocked](redis/redis-pipeline-deadlock.md) | Fixed |
 | B | [A token with the role `read` stalled other clients' scripts](redis/script-exceeds-cpu-limit.md) | Fixed |

@@ -582,6 +582,23 @@ async fn slow_pipeline_of_go_redis_that_cannot_stream_is_cut_off() {
     assert_stream_gets_no_refusal(&format_go_redis_handshake("9.7.3")).await;
 }
 
+/// A known issue: the cutoff ends after 3 s, and the stalled remainder blocks the input beyond a `WriteTimeout` of 5 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "go-redis resends the pipeline")]
+async fn stalled_pipeline_of_go_redis_with_an_upload_of_4_s_is_read_within_5_s() {
+    let mut connection = TestConnection::with_command_limit(4);
+    run_pipeline(&mut connection, &format!("{}\r\n", format_go_redis_handshake("9.24.1"))).await;
+    let resend_time = get_time() + Duration::from_secs(5);
+    let mut unanswered_requests = Vec::new();
+    for index in 0..36 {
+        unanswered_requests.extend(connection.submit_commands(&format!("set {index} 1\r\n")).await);
+        connection.run_connection(Duration::from_millis(100)).await;
+    }
+    connection.run_connection(resend_time - get_time()).await;
+    let unread_size = rustix::io::ioctl_fionread(&connection.server_socket).unwrap();
+    assert_eq!(unread_size, 0, "go-redis resends the pipeline");
+}
+
 /// go-redis must download the errors within its timeout, over the link that has carried the commands.
 #[tokio::test(start_paused = true)]
 async fn errors_of_a_long_pipeline_of_go_redis_are_smaller_than_its_commands() {
