@@ -147,10 +147,12 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | A | [A burst of deadlines expired a key early](expiry/burst-drops-measurement.md) | Fixed |
 | A | [A correction of the clocks while a node was down gave its keys a wrong time](expiry/clock-correction-during-restart.md) | Partly fixed |
+| A | [A node that saw a clock step late reported wrong remaining times](expiry/step-seen-late-gives-wrong-time.md) | Fixed |
 | A | [A restart after a forward step of the clocks expired all earlier keys](expiry/restart-drops-unsettled-step.md) | Fixed after 0.4.0 |
 | A | [A restored key expired early after a suspension](expiry/restored-deadline-early.md) | Fixed |
 | A | [A script deleted its key by a wrong clock](expiry/script-uses-gateway-clock.md) | Fixed after 0.4.0 |
 | A | [A second step of the clocks expired all earlier keys](expiry/second-step-expires-keys.md) | Fixed after 0.4.0 |
+| A | [A suspension during an unsettled clock step added its length to remaining times](expiry/suspension-after-step-gives-wrong-time.md) | Partly fixed |
 | A | [After two forward steps, a restarted node reported too long a remaining time](expiry/merged-steps-give-wrong-time.md) | Fixed |
 | A | [An extension after a forward step of the clocks shortened its hold](expiry/unsettled-step-shortens-holds.md) | Fixed after 0.4.0 |
 | A | [An overdue key blocked a rate limiter](expiry/overdue-key-blocks-rate-limiter.md) | Fixed |

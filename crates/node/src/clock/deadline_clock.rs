@@ -26,6 +26,8 @@ const MIN_PROBE_INTERVAL_PER_SOURCE_US: u64 = 2_000;
 const MAX_READING_AGE_US: u64 = 4_000_000;
 /// A larger difference between two clocks, or a larger change of the own clocks, is an error.
 const TOLERANCE_MS: i64 = 50;
+/// The largest change of the passed offset that the round trips of undelayed readings explain.
+const MAX_JITTER_MS: u64 = 2 * MAX_ROUND_TRIP_MS as u64;
 /// The time after the first probes for which readings that contradict each other wait for further ones.
 const FIRST_ROUND_DURATION_US: u64 = 750_000;
 
@@ -56,6 +58,16 @@ struct Estimate {
     /// A majority of the clocks has reached this offset.
     passed_offset_ms: i64,
     present_offset_ms: i64,
+}
+
+/// The passed offset with which the next one is compared to detect a step.
+#[derive(Clone, Copy, Debug)]
+struct SteadyOffset {
+    offset_ms: i64,
+    /// The monotonic time of its readings, minus the later pauses of that clock.
+    read_at_ms: i64,
+    /// The monotonic time of the first later offset that differs by over [`MAX_JITTER_MS`].
+    changed_at_us: Option<u64>,
 }
 
 /// What a tick tells a [`DeadlineClock`] about the cluster.
@@ -96,8 +108,10 @@ pub(crate) struct DeadlineClock {
     disturbed_at_us: u64,
     /// The length of the latest pause of the monotonic clock, and the monotonic time of its detection.
     last_pause: (i64, u64),
-    /// The latest passed offset that no minority of slow clocks has lowered.
-    steady_offset_ms: Option<i64>,
+    /// The latest passed offset that no minority of slow clocks has lowered, and no delayed reading unless it shows a step.
+    steady_offset: Option<SteadyOffset>,
+    /// The monotonic times of the latest gap in the readings of a majority. The node gets its steps from the peers.
+    last_gap_ms: Option<RangeInclusive<i64>>,
     /// The first time that this boot has got from a majority, and the monotonic time of that. It has seen no earlier step.
     first_time: Option<Time>,
     /// The highest start of a duration before the last step of most clocks.
@@ -182,6 +196,8 @@ impl DeadlineClock {
         if has_pause {
             self.last_pause = (pause_ms + added_ms, now_us);
             self.readings.values_mut().for_each(|stored| stored.pause_ms += added_ms);
+            self.steady_offset.iter_mut().for_each(|steady| steady.read_at_ms -= added_ms);
+            self.earlier_times.mark_interrupted();
             (self.disturbed_at_us, self.needs_probe) = (now_us, true);
             self.update_estimate(now_us);
         }
@@ -208,6 +224,10 @@ impl DeadlineClock {
         let subtract_time =
             |time_ms: u64, own_ms: u64| (time_ms as i64).wrapping_sub(own_ms as i64);
         let (probed_at_ms, now_ms) = (probed_at_us / 1000, now_us / 1000);
+        // Such a delay is indistinguishable from a step.
+        if now_ms.saturating_sub(probed_at_ms) > MAX_DRIFT_MS as u64 {
+            return;
+        }
         let mut offsets_ms =
             subtract_time(time.wall_ms, now_ms)..=subtract_time(time.wall_ms, probed_at_ms);
         // An answer that has waited would delay the expiries by that time.
@@ -228,24 +248,34 @@ impl DeadlineClock {
         self.update_estimate(now_us);
     }
 
-    /// Takes the `steps` in the answer to the probe from `probed_at_us`. An unknown one counts if it has preceded this boot's
-    /// first time.
+    /// Takes the `steps` in the answer to the probe from `probed_at_us`, with the peer's `wall_ms`. An unknown one counts
+    /// if it has preceded this boot's first time, or is within a gap in the readings.
     pub fn record_unsettled_steps(
         &mut self,
         steps: &[UnsettledStep],
+        wall_ms: u64,
         probed_at_us: u64,
         now_us: u64,
     ) {
         let now_ms = (now_us / 1000) as i64;
-        let is_delayed = now_us.saturating_sub(probed_at_us) / 1000 > MAX_ROUND_TRIP_MS as u64;
+        self.detect_gap(now_us);
+        let is_delayed = now_us.saturating_sub(probed_at_us) / 1000 > MAX_ROUND_TRIP_MS as u64
+            || probed_at_us < self.last_pause.1;
+        // A peer whose wall clock is behind may have been suspended, and not know it yet.
+        let offset_ms =
+            self.estimate.map(|estimate| estimate.present_offset_ms).or(self.own_offset_ms);
+        let is_behind = offset_ms.is_some_and(|offset_ms| {
+            wall_ms.saturating_add(MAX_ROUND_TRIP_MS as u64) < add_offset(probed_at_us, offset_ms)
+        });
         let records = steps.iter().map(|step| EarlierTime {
             stepped_at_ms: step.stepped_at_ms,
+            gap_ms: step.gap_ms,
             last_start_ms: step.last_start_ms,
             offset_ms: (step.earlier_ms as i64).wrapping_sub(now_ms),
             settled_at_us: probed_at_us.saturating_add(step.settling_ms.saturating_mul(1000)),
             origin: match is_delayed {
                 true => StepOrigin::Estimated { at_ms: now_ms },
-                false => step.origin.add_offset(now_ms),
+                false => step.origin.add_offset(now_ms).add_interruption(is_behind),
             },
         });
         let settling_ms = self.sources.as_ref().map_or(0, |sources| sources.settling_ms);
@@ -254,7 +284,10 @@ impl DeadlineClock {
             self.first_time.is_none_or(|first| {
                 first.wall_ms > record.last_start_ms
                     || record.settled_at_us.saturating_sub(first.monotonic_us) / 1000 < settling_ms
-            })
+            }) || self
+                .last_gap_ms
+                .as_ref()
+                .is_some_and(|gap_ms| gap_ms.contains(&record.get_monotonic_ms()))
         });
     }
 
@@ -291,6 +324,7 @@ impl DeadlineClock {
             let settling_us = step.settled_at_ms.saturating_sub(unix_ms).saturating_mul(1000);
             let record = EarlierTime {
                 stepped_at_ms: step.stepped_at_ms,
+                gap_ms: step.gap_ms,
                 last_start_ms: step.last_start_ms,
                 offset_ms: (unix_ms.saturating_add_signed(step.length_ms.saturating_neg()) as i64)
                     .wrapping_sub((monotonic_us / 1000) as i64),
@@ -349,7 +383,26 @@ impl DeadlineClock {
         self.sources.as_ref().map_or(&[], |sources| &sources.nodes)
     }
 
+    /// Updates `last_gap_ms` if `steady_offset` is older than [`STEP_DURATION_MS`]. Returns that age, or else 0.
+    fn detect_gap(&mut self, now_us: u64) -> u64 {
+        let now_ms = (now_us / 1000) as i64;
+        let read_at_ms = self.steady_offset.map_or(now_ms, |steady| steady.read_at_ms);
+        if now_ms - read_at_ms <= STEP_DURATION_MS as i64 {
+            return 0;
+        }
+        let start_ms = match &self.last_gap_ms {
+            Some(gap_ms) if read_at_ms <= *gap_ms.end() => read_at_ms.min(*gap_ms.start()),
+            _ => {
+                self.earlier_times.mark_interrupted();
+                read_at_ms
+            }
+        };
+        self.last_gap_ms = Some(start_ms..=now_ms);
+        now_ms.abs_diff(read_at_ms)
+    }
+
     fn update_estimate(&mut self, now_us: u64) {
+        let gap_ms = self.detect_gap(now_us);
         let Some((sources, own_ms)) = self.sources.as_ref().zip(self.own_offset_ms) else { return };
         let readings = Vec::from_iter(self.readings.values().filter(|r| r.is_recent(now_us)));
         let (count, source_count) = (readings.len() + 1, sources.nodes.len() + 1);
@@ -414,29 +467,58 @@ impl DeadlineClock {
             let wall_ms = add_offset(now_us, estimate.passed_offset_ms);
             self.first_time.get_or_insert(Time { monotonic_us: now_us, wall_ms });
         }
-        // With silent nodes, one slow clock can set the passed offset. That is no step of most clocks.
-        if self.is_decided
-            && (estimate.is_agreed()
-                || self
-                    .steady_offset_ms
-                    .is_some_and(|steady_ms| estimate.passed_offset_ms > steady_ms))
-            && let Some(previous_ms) = self.steady_offset_ms.replace(estimate.passed_offset_ms)
-        {
-            self.detect_step(previous_ms, estimate.passed_offset_ms, now_us);
+        if self.is_decided {
+            self.update_steady_offset(
+                estimate,
+                upper_offsets_ms[count - quorum_size],
+                gap_ms,
+                now_us,
+            );
         }
     }
 
-    /// Takes a change of the offset that a majority of the clocks has reached.
-    fn detect_step(&mut self, previous_ms: i64, offset_ms: i64, now_us: u64) {
-        if previous_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64 {
+    /// Compares the passed offset, which is at most `max_offset_ms` with exact readings, with `steady_offset`.
+    fn update_steady_offset(
+        &mut self,
+        estimate: Estimate,
+        max_offset_ms: i64,
+        gap_ms: u64,
+        now_us: u64,
+    ) {
+        let offset_ms = estimate.passed_offset_ms;
+        let read_at_ms = (self.confirmed_since_us / 1000) as i64;
+        let next = SteadyOffset { offset_ms, read_at_ms, changed_at_us: None };
+        let Some(steady) = &mut self.steady_offset else {
+            self.steady_offset = estimate.is_agreed().then_some(next);
+            return;
+        };
+        // With silent nodes, one slow clock can set the passed offset. That is no step of most clocks.
+        if !estimate.is_agreed() && offset_ms <= steady.offset_ms {
             return;
         }
         let (pause_ms, detected_at_us) = self.last_pause;
-        let is_recent = now_us <= detected_at_us + 2 * MAX_READING_AGE_US;
-        let previous_ms = previous_ms.saturating_add(if is_recent { pause_ms } else { 0 });
-        if previous_ms.abs_diff(offset_ms) <= MAX_DRIFT_MS as u64 {
-            return;
+        // An offset from after the pause already includes it.
+        let has_pause = now_us <= detected_at_us + 2 * MAX_READING_AGE_US
+            && steady.read_at_ms < (detected_at_us / 1000) as i64;
+        let previous_ms = steady.offset_ms.saturating_add(if has_pause { pause_ms } else { 0 });
+        let change_ms = offset_ms.abs_diff(previous_ms).min(offset_ms.abs_diff(steady.offset_ms));
+        let is_precise = max_offset_ms.abs_diff(offset_ms) <= MAX_JITTER_MS;
+        // The readings from before a pause look like a backward step.
+        if change_ms > MAX_DRIFT_MS as u64 && (offset_ms > previous_ms || is_precise || !has_pause)
+        {
+            *steady = next;
+            self.record_step(previous_ms, offset_ms, gap_ms, now_us);
+        } else if is_precise
+            && (change_ms <= MAX_JITTER_MS
+                // One clock between the old and the new time splits a step into changes below `MAX_DRIFT_MS`.
+                || now_us >= *steady.changed_at_us.get_or_insert(now_us) + STEP_DURATION_MS * 1000)
+        {
+            *steady = next;
         }
+    }
+
+    /// Takes a step of the offset that a majority of the clocks has reached, after `gap_ms` without readings.
+    fn record_step(&mut self, previous_ms: i64, offset_ms: i64, gap_ms: u64, now_us: u64) {
         let previous_start_ms = add_offset(now_us, previous_ms).saturating_add(STEP_DURATION_MS);
         self.last_start_ms = self.last_start_ms.max(previous_start_ms);
         if offset_ms > previous_ms
@@ -444,13 +526,19 @@ impl DeadlineClock {
         {
             // After a backward step, the starts of earlier durations can overlap those of the new ones.
             let first_start_ms = add_offset(now_us, offset_ms).saturating_sub(STEP_DURATION_MS);
-            self.earlier_times.add_time(EarlierTime {
+            let record = EarlierTime {
                 stepped_at_ms: add_offset(now_us, previous_ms),
+                gap_ms,
                 last_start_ms: self.last_start_ms.min(first_start_ms),
                 offset_ms: previous_ms,
                 settled_at_us: now_us.saturating_add(sources.settling_ms.saturating_mul(1000)),
-                origin: StepOrigin::Observed,
-            });
+                origin: if gap_ms > 0 { StepOrigin::Interrupted } else { StepOrigin::Observed },
+            };
+            match gap_ms {
+                0 => self.earlier_times.add_time(record),
+                // The peers can have reported the steps in the gap already.
+                _ => self.earlier_times.merge_records(vec![record], |_| true),
+            }
         }
     }
 }
@@ -513,6 +601,7 @@ impl DeadlineClock {
             let settling_ms = time.settled_at_us.saturating_sub(now_us) / 1000;
             SavedStep {
                 stepped_at_ms: time.stepped_at_ms,
+                gap_ms: time.gap_ms,
                 last_start_ms: time.last_start_ms,
                 length_ms: estimate.passed_offset_ms.saturating_sub(time.offset_ms),
                 saved_at_ms,
@@ -536,12 +625,18 @@ impl DeadlineClock {
 
     /// Returns the steps for the answer to a probe, also the reverted ones.
     pub fn list_unsettled_steps(&self, now_us: u64) -> Vec<UnsettledStep> {
+        // Until new readings arrive, a step of the own wall clock may be its correction after a suspension.
+        let is_disturbed = !self.is_confirmed_since(self.disturbed_at_us);
         let steps = self.earlier_times.iter_times().map(|time| UnsettledStep {
             stepped_at_ms: time.stepped_at_ms,
+            gap_ms: time.gap_ms,
             last_start_ms: time.last_start_ms,
             earlier_ms: add_offset(now_us, time.offset_ms),
             settling_ms: time.settled_at_us.saturating_sub(now_us) / 1000,
-            origin: time.origin.add_offset(-((now_us / 1000) as i64)),
+            origin: time
+                .origin
+                .add_offset(-((now_us / 1000) as i64))
+                .add_interruption(is_disturbed),
         });
         steps.collect()
     }
@@ -720,7 +815,12 @@ mod tests {
     /// Passes the steps that `peer` reports at 39 s to `clock`.
     fn report_step(peer: &DeadlineClock, clock: &mut DeadlineClock) {
         let now_us = 39_000_000;
-        clock.record_unsettled_steps(&peer.list_unsettled_steps(now_us), now_us, now_us);
+        clock.record_unsettled_steps(
+            &peer.list_unsettled_steps(now_us),
+            peer.find_present_ms(now_us).unwrap(),
+            now_us,
+            now_us,
+        );
     }
 
     #[test]
@@ -738,7 +838,12 @@ mod tests {
             let [peer, mut clock] = reboot_during_two_steps(6_000, error_ms);
             report_step(&peer, &mut clock);
             let now_us = 39_000_000;
-            clock.record_unsettled_steps(&peer.list_unsettled_steps(now_us)[1..], now_us, now_us);
+            clock.record_unsettled_steps(
+                &peer.list_unsettled_steps(now_us)[1..],
+                peer.find_present_ms(now_us).unwrap(),
+                now_us,
+                now_us,
+            );
             assert_true_remaining_time(&mut clock, error_ms);
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A node gets records from its own readings, from its log and from its peers, in any order. Of two records of one step, the
 //! one with the more reliable [`StepOrigin`] counts. If neither is more reliable and they differ, both count, so no duration
-//! ends early. A record never changes that of another step, except at [`MAX_EARLIER_TIME_COUNT`].
+//! ends early. A record from after a gap in the readings is first narrowed to the earliest known step within that gap.
+//! Otherwise a record never changes that of another step, except at [`MAX_EARLIER_TIME_COUNT`].
 
 use crate::format::StepOrigin;
 
@@ -19,6 +20,8 @@ const MAX_EARLIER_TIME_COUNT: usize = 8;
 pub(super) struct EarlierTime {
     /// See [`crate::format::UnsettledStep::stepped_at_ms`].
     pub stepped_at_ms: u64,
+    /// See [`crate::format::UnsettledStep::gap_ms`].
+    pub gap_ms: u64,
     /// See [`epochkv_kv::ClockStep::last_start_ms`].
     pub last_start_ms: u64,
     pub offset_ms: i64,
@@ -39,6 +42,11 @@ impl StepOrigin {
         }
     }
 
+    /// Returns this origin, or [`Self::Interrupted`] if `is_interrupted` holds and that is less reliable.
+    pub(super) fn add_interruption(self, is_interrupted: bool) -> Self {
+        if is_interrupted { self.max(Self::Interrupted) } else { self }
+    }
+
     fn is_more_reliable_than(self, other: Self) -> bool {
         match (self, other) {
             // The older estimate has followed the changes of the clocks between the two.
@@ -51,6 +59,44 @@ impl StepOrigin {
 }
 
 impl EarlierTime {
+    /// Returns the monotonic time of `stepped_at_ms`.
+    pub fn get_monotonic_ms(&self) -> i64 {
+        (self.stepped_at_ms as i64).wrapping_sub(self.offset_ms)
+    }
+
+    fn is_estimated(&self) -> bool {
+        matches!(self.origin, StepOrigin::Estimated { .. })
+    }
+
+    /// Returns whether `other` is a more precise record of a step in this one's gap, and covers the starts before that gap.
+    fn contains_step(&self, other: &Self) -> bool {
+        let delay_ms = if self.is_estimated() || other.is_estimated() {
+            (self.stepped_at_ms as i64).wrapping_sub(other.stepped_at_ms as i64)
+        } else if other.offset_ms <= self.offset_ms.saturating_add(MAX_DRIFT_MS) {
+            self.get_monotonic_ms().wrapping_sub(other.get_monotonic_ms())
+        } else {
+            return false;
+        };
+        let tolerance_ms = STEP_DURATION_MS as i64;
+        other.gap_ms < self.gap_ms
+            && (-tolerance_ms..=tolerance_ms.saturating_add_unsigned(self.gap_ms))
+                .contains(&delay_ms)
+            && other.last_start_ms >= self.stepped_at_ms.saturating_sub(self.gap_ms)
+    }
+
+    /// Returns the earliest of `records` in this one's gap, or else this one. An estimate replaces no better offset.
+    fn narrow_gap(self, records: &[Self]) -> Self {
+        let contained = records.iter().filter(|record| self.contains_step(record));
+        match contained.min_by_key(|record| (record.gap_ms, record.last_start_ms)) {
+            Some(first)
+                if first.is_estimated() && self.origin.is_more_reliable_than(first.origin) =>
+            {
+                Self { offset_ms: self.offset_ms, origin: self.origin, ..*first }
+            }
+            first => *first.unwrap_or(&self),
+        }
+    }
+
     fn has_same_step(&self, other: &Self) -> bool {
         self.stepped_at_ms.abs_diff(other.stepped_at_ms) <= STEP_DURATION_MS
     }
@@ -63,6 +109,7 @@ impl EarlierTime {
     fn merge_with(self, other: Self) -> Self {
         Self {
             stepped_at_ms: self.stepped_at_ms,
+            gap_ms: 0,
             last_start_ms: self.last_start_ms.max(other.last_start_ms),
             offset_ms: self.offset_ms.min(other.offset_ms),
             settled_at_us: self.settled_at_us.max(other.settled_at_us),
@@ -72,6 +119,11 @@ impl EarlierTime {
     }
 }
 
+/// A closure would make the recursion of [`EarlierTimes::merge_records`] instantiate it without limit.
+fn is_always_missed(_: &EarlierTime) -> bool {
+    true
+}
+
 impl EarlierTimes {
     pub fn iter_times(&self) -> std::slice::Iter<'_, EarlierTime> {
         self.0.iter()
@@ -79,6 +131,11 @@ impl EarlierTimes {
 
     pub fn remove_settled_times(&mut self, now_us: u64) {
         self.0.retain(|time| now_us < time.settled_at_us);
+    }
+
+    /// Lets the records of uninterrupted peers replace the known ones. Those remain valid as lower bounds.
+    pub fn mark_interrupted(&mut self) {
+        self.0.iter_mut().for_each(|time| time.origin = time.origin.add_interruption(true));
     }
 
     pub fn add_time(&mut self, time: EarlierTime) {
@@ -94,6 +151,13 @@ impl EarlierTimes {
         mut records: Vec<EarlierTime>,
         is_missed: impl Fn(&EarlierTime) -> bool,
     ) {
+        records.iter_mut().for_each(|record| *record = record.narrow_gap(&self.0));
+        let narrowed =
+            self.0.extract_if(.., |known| records.iter().any(|record| known.contains_step(record)));
+        let narrowed = Vec::from_iter(narrowed.map(|known| known.narrow_gap(&records)));
+        if !narrowed.is_empty() {
+            self.merge_records(narrowed, is_always_missed);
+        }
         records.retain(|record| !self.0.iter().any(|known| known.overrules_record(record)));
         let is_overruled =
             |known: &mut EarlierTime| records.iter().any(|record| record.overrules_record(known));

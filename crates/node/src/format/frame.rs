@@ -123,6 +123,8 @@ pub(crate) enum FrameKind {
 pub(crate) struct UnsettledStep {
     /// The Unix time just before the step, which identifies it. Nodes differ in it by the time that they take to see a step.
     pub stepped_at_ms: u64,
+    /// The time for which the step's observer had no readings. The step, or several, can precede `stepped_at_ms` by that.
+    pub gap_ms: u64,
     /// See [`epochkv_kv::ClockStep::last_start_ms`].
     pub last_start_ms: u64,
     /// The present Unix time without the step.
@@ -139,6 +141,8 @@ pub(crate) enum StepOrigin {
     Observed,
     /// The kernel's monotonic clock has kept it through a restart. A suspension of the machine meanwhile makes it too low.
     Resumed,
+    /// The machine was suspended, or had no readings that would show a suspension. It can be too low by any amount.
+    Interrupted,
     /// No clock has measured a reboot, or the delay of an answer, that ended at the monotonic time `at_ms`. In a frame, that
     /// time is relative to the sending.
     Estimated { at_ms: i64 },

@@ -83,6 +83,8 @@ pub(crate) struct MetadataExtension {
 pub(crate) struct SavedStep {
     /// See [`super::UnsettledStep::stepped_at_ms`].
     pub stepped_at_ms: u64,
+    /// See [`super::UnsettledStep::gap_ms`].
+    pub gap_ms: u64,
     /// See [`epochkv_kv::ClockStep::last_start_ms`].
     pub last_start_ms: u64,
     /// Not positive after a revert.
