@@ -11,7 +11,8 @@ But an abandoned move counted until the range's next planned change, which may n
 
 **What failed.** A verification for every abandoned move that is not retried added 15 verifications to 20 ranges beside a slow node, whose answers nobody would have missed.
 
-**Tests.** `abandoned_move_to_an_unreachable_node_is_excluded` (`crates/control/tests/state/moves.rs`). `balancing_move_to_a_slow_node_blocks_no_repair` counted all verifications, so it now counts those beyond a run without its `Verify` command.
+**Tests.** `abandoned_move_to_an_unreachable_node_is_excluded` (`crates/control/tests/state/moves.rs`). `balancing_move_to_a_slow_node_blocks_no_repair` counted all verifications, so it now counts those beyond a run without its `Verify` command,
+and requires exactly 4 in that run. The count was 4 in each of eight runs that delayed the kill by 0 to 700 ms and the split by half as much.
 
 **Cost.** One switch and one digest per such range.
 

@@ -58,10 +58,11 @@ fn balancing_move_to_a_slow_node_blocks_no_repair() {
     let report = run_passing_scenario(create_seven_node_scenario(55_000, &script));
     assert_ne!(report.load_counters.get_count("node_slow"), 0);
     assert_eq!(report.load_counters.get_count("sim_unreachable_replica_replaced"), 7);
-    // The configuration log and 20 key ranges, beside the verifications that exclude abandoned moves to node 2.
+    // The configuration log and 20 key ranges, beside the 4 verifications that exclude abandoned moves to node 2.
     let control = run_passing_scenario(create_seven_node_scenario(55_000, &script[..3]));
     let [count, control_count] =
         [&report, &control].map(|report| report.load_counters.get_count("sim_cause_verification"));
+    assert_eq!(control_count, 4);
     assert_eq!(count, control_count + 21);
     assert_ne!(report.load_counters.get_count("move_refused_by_slow_node"), 0);
 }
