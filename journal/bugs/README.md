@@ -138,7 +138,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](disk-and-memory/empty-deltas-on-full-disk.md) | Partly fixed after 0.4.0 |
 | C | [A bulk load makes a healthy cluster refuse reads of several keys](disk-and-memory/bulk-load-refuses-multi-key-reads.md) | Fixed |
 | C | [A full node refused the default add on an existing counter](disk-and-memory/full-node-refuses-counter-adds.md) | Fixed |
-| C | [After a restart on a full disk, the log preallocates the last free space](disk-and-memory/restart-preallocates-free-space.md) | Open |
+| C | [After a restart on a full disk, the log preallocated the last free space](disk-and-memory/restart-preallocates-free-space.md) | Fixed |
 | C | [The default `max_data_bytes` ignored `memory.high`](disk-and-memory/memory-high-ignored.md) | Fixed |
 
 ## expiry

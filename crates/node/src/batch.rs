@@ -28,8 +28,10 @@ pub struct Batch {
     /// The position of `log` in the write-ahead log.
     pub(crate) log_position: LogPosition,
     pub(crate) log: Vec<u8>,
-    /// After the sync, the batches below this position are no longer needed, and the log keeps this spare space.
-    pub(crate) truncation: Option<(LogPosition, SpareSpace)>,
+    /// After the sync, the batches below this position are no longer needed.
+    pub(crate) truncation: Option<LogPosition>,
+    /// From the sync on, the log keeps this spare space.
+    pub(crate) spare_space: Option<SpareSpace>,
     pub(crate) frames: Vec<OutgoingFrame>,
     pub(crate) responses: Vec<(u64, Response)>,
     pub(crate) jobs: Vec<Job>,

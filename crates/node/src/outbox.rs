@@ -63,14 +63,20 @@ impl Outbox {
         position: LogPosition,
         spare_space: epochkv_storage::SpareSpace,
     ) {
-        self.batch.truncation = Some((position, spare_space));
+        self.batch.truncation = Some(position);
+        self.set_spare_space(spare_space);
+    }
+
+    /// Limits the log's unused files from the sync of the open batch on, if that has a record.
+    pub fn set_spare_space(&mut self, spare_space: epochkv_storage::SpareSpace) {
+        self.batch.spare_space = Some(spare_space);
     }
 
     /// Ends the open batch, whose records are `log`.
     pub fn close_batch(&mut self, log: Vec<u8>, log_position: LogPosition) -> Batch {
         // A truncation without a record would never reach the disk, and one beyond the batch would drop its checkpoint
         // record.
-        if let Some((target, _)) = self.batch.truncation {
+        if let Some(target) = self.batch.truncation {
             assert!(!log.is_empty(), "the truncation before {target} has no checkpoint record");
             assert!(target <= log_position, "batch {log_position} truncates before {target}");
         }

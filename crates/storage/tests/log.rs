@@ -359,9 +359,8 @@ fn log_of_a_full_disk_releases_the_files_of_a_burst() {
     assert!(disk.get_used_size() < 4 * SPARE_BYTES, "used_size {}", disk.get_used_size());
 }
 
-/// An expected failure: after a start, the log can prepare a file before it has received its spare space.
+/// The log can prepare a file before it has received its spare space.
 #[test]
-#[should_panic(expected = "spare_bytes")]
 fn log_of_a_full_disk_releases_an_oversized_new_file() {
     const SPARE_BYTES: u64 = 4_096;
     let disk = MemoryFileSystem::new();
@@ -383,6 +382,33 @@ fn log_of_a_full_disk_releases_an_oversized_new_file() {
         assert!(spare_bytes <= 2 * SPARE_BYTES, "spare_bytes {spare_bytes}");
     }
     assert_eq!(recover_log(&disk).unwrap().2.len() as u64, position);
+}
+
+/// The disk becomes full at each phase of the current and the next file. The log is then truncated at each sync.
+#[test]
+fn log_of_a_full_disk_does_not_grow_to_earlier_file_sizes() {
+    const SPARE_BYTES: u64 = 20_000;
+    for (batch_size, batch_count) in [(200, 3_000), (20_000, 60)] {
+        for full_position in (batch_count / 2..batch_count).step_by(batch_count as usize / 30) {
+            let disk = MemoryFileSystem::new();
+            let (mut log, ..) = recover_log(&disk).unwrap();
+            for position in 1..full_position {
+                log.append(position, &vec![7; batch_size]).unwrap();
+                log.sync().unwrap();
+            }
+            let mut min_used_size = u64::MAX;
+            log.set_spare_space(SpareSpace { size: SPARE_BYTES, is_urgent: true });
+            for position in full_position..full_position + 1_000 {
+                log.truncate_before(position);
+                log.append(position, &[7; 200]).unwrap();
+                log.sync().unwrap();
+                let used_size = disk.get_used_size();
+                min_used_size = min_used_size.min(used_size);
+                let added_size = used_size - min_used_size;
+                assert!(added_size < 4 * SPARE_BYTES, "added_size {added_size} at {position}");
+            }
+        }
+    }
 }
 
 #[test]

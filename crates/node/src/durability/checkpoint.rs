@@ -235,6 +235,16 @@ impl Checkpointer {
         is_blocked.then_some(checkpoint.target)
     }
 
+    /// Runs before a batch ends. On a full disk, the log's files must follow the free space before any checkpoint ends,
+    /// because they could take the space of its snapshots.
+    pub fn limit_spare_space(context: &mut NodeContext) {
+        let log_bytes = context.log.get_retained_bytes();
+        if context.get_capacity().find_log_limit_bytes(log_bytes).is_some() {
+            let size = get_log_limit_bytes(context).min(MIN_LIMIT_BYTES);
+            context.outbox.set_spare_space(SpareSpace { size, is_urgent: true });
+        }
+    }
+
     /// Runs after each batch.
     pub fn update_log_backlog(&self, context: &mut NodeContext) {
         let (log_bytes, max_log_bytes) =

@@ -36,12 +36,12 @@ impl<F: FileSystem> Storage<F> {
     /// Makes `batch` durable. After an error the process must stop: what the disk holds is then unknown.
     pub fn persist_batch(&mut self, batch: Batch) -> Result<SyncedBatch, StorageError> {
         self.log.append(batch.log_position.0, &batch.log)?;
-        if let Some((_, spare_space)) = batch.truncation {
+        if let Some(spare_space) = batch.spare_space {
             self.log.set_spare_space(spare_space);
         }
         self.log.sync()?;
         F::retry_while_full(|| self.marker.write_position(batch.log_position))?;
-        if let Some((position, _)) = batch.truncation {
+        if let Some(position) = batch.truncation {
             self.log.truncate_before(position.0);
         }
         self.position_recorder.record_sync(batch.log_position);

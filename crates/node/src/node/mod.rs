@@ -426,6 +426,7 @@ impl Node {
     /// Starts the sync of the open batch, or releases its outputs at once if it has no record.
     fn close_batch(&mut self) {
         let Self { checkpointer, catch_ups, ranges, context, .. } = self;
+        Checkpointer::limit_spare_space(context);
         checkpointer.advance_checkpoint(
             ranges,
             || catch_ups.find_oldest_snapshot_position(),

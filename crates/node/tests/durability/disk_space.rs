@@ -73,6 +73,39 @@ fn node_releases_the_space_of_deleted_keys_when_it_starts_with_a_full_disk() {
     assert!(get_size_mib(&data) < 90, "size_mib {}", get_size_mib(&data));
 }
 
+/// No checkpoint ends, because no job runs.
+#[test]
+fn log_allocates_no_large_file_after_a_start_with_a_full_disk() {
+    let data = TempDir::new().unwrap();
+    let mut process = start_process(1, &data).apply_genesis();
+    process.run_with_jobs(Vec::new(), 20);
+    // One frame extends a segment to 12 MiB, and leaves no unused file.
+    process.run_step((0..12).map(|index| {
+        let (value, condition) = (vec![7; MIB as usize].into(), Condition::Always);
+        let operation = Operation::Put { value, condition, returns_previous: false };
+        let key = format!("key-{index}").into();
+        Request::Write(Command { key, request_id: "put".into(), operation })
+    }));
+    drop(process);
+    let initial_size_mib = get_size_mib(&data);
+    let mut process = start_process(2, &data);
+    process.node.record_free_disk_space(24 * MIB);
+    process.node.set_disk_full(true);
+    let mut write_count = 0;
+    for index in 0..400 {
+        let (key, request_id) = (format!("absent-{index}").into(), "delete".into());
+        let operation = Operation::Delete { condition: Condition::Always };
+        let outputs = process.run_step([Request::Write(Command { key, request_id, operation })]);
+        let responses = outputs.responses.iter();
+        write_count +=
+            responses.filter(|(_, response)| matches!(response, Response::Write(_))).count();
+    }
+    assert!(write_count >= 80, "write_count {write_count}");
+    // An eighth of the free space and the log is 4.5 MiB.
+    let added_size_mib = get_size_mib(&data) - initial_size_mib;
+    assert!(added_size_mib <= 6, "added_size_mib {added_size_mib}");
+}
+
 /// Each delete of an absent key stores a request record of 4 kB.
 #[test]
 fn deletes_do_not_take_the_space_that_the_log_of_a_full_disk_needs() {

@@ -255,6 +255,7 @@ impl<F: FileSystem> Log<F> {
             self.pool.release_file(segment.file);
         }
         self.pool.remove_surplus_files()?;
+        self.pool.limit_current_file(&mut self.current.file, &self.current_file)?;
         if frame_size < BULK_FRAME_SECTOR_COUNT * F::SECTOR_SIZE {
             self.pool.prepare_file(self.get_size(), self.get_remaining_size())?;
         }

@@ -20,7 +20,7 @@ const FILL_SECTOR_COUNT: u64 = 64;
 pub struct SpareSpace {
     /// The size that the log is expected to gain before its next truncation. One segment more is kept, unless `is_urgent`.
     pub size: u64,
-    /// Whether the disk is full. The next sync then removes all surplus files, and no new file exceeds `size`. Otherwise
+    /// Whether the disk is full. The next sync then removes all surplus files, and no file grows beyond `size`. Otherwise
     /// each sync removes one, so that none is delayed much.
     pub is_urgent: bool,
 }
@@ -87,11 +87,36 @@ impl<F: FileSystem> FilePool<F> {
 
     /// Removes the unused files beyond the spare space, and those that a large frame has extended.
     pub fn remove_surplus_files(&mut self) -> Result<()> {
+        self.limit_new_file()?;
         while let Some(index) = self.find_surplus_file() {
             self.file_system.remove_file(&format_name(self.unused_files.remove(index).number))?;
             if !self.spare_space.is_urgent {
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// Applies the spare space to a file whose size was chosen while the disk had more free space.
+    fn limit_new_file(&mut self) -> Result<()> {
+        let max_size = self.get_max_file_size();
+        // The file's own zeros lower the spare space, so without the factor it would be removed and filled repeatedly.
+        if let Some(NewFile { file, handle, .. }) =
+            self.new_file.take_if(|new| new.filled_size > 2 * max_size)
+        {
+            drop(handle);
+            self.file_system.remove_file(&format_name(file.number))?;
+        } else if let Some(new) = &mut self.new_file {
+            new.file.size = new.file.size.min(max_size.max(new.filled_size));
+        }
+        Ok(())
+    }
+
+    /// Lowers the size of the current segment's `file` on a full disk, as far as `handle` has not allocated it.
+    pub fn limit_current_file(&self, file: &mut SegmentFile, handle: &F::File) -> Result<()> {
+        let max_size = self.get_max_file_size();
+        if self.spare_space.is_urgent && file.size > max_size {
+            file.size = file.size.min(max_size.max(handle.get_size()?));
         }
         Ok(())
     }
@@ -152,9 +177,14 @@ impl<F: FileSystem> FilePool<F> {
     }
 
     fn choose_file_size(&self, log_size: u64) -> u64 {
-        let max_size =
-            if self.spare_space.is_urgent { self.spare_space.size.max(1) } else { u64::MAX };
-        let size = log_size.min(max_size).next_multiple_of(convert_sectors::<F>(FILL_SECTOR_COUNT));
-        size.min(convert_sectors::<F>(MAX_SEGMENT_SECTOR_COUNT))
+        let size = log_size.next_multiple_of(convert_sectors::<F>(FILL_SECTOR_COUNT));
+        size.min(self.get_max_file_size())
+    }
+
+    fn get_max_file_size(&self) -> u64 {
+        let segment_size = convert_sectors::<F>(MAX_SEGMENT_SECTOR_COUNT);
+        let SpareSpace { size, is_urgent } = self.spare_space;
+        let max_size = if is_urgent { size.clamp(1, segment_size) } else { segment_size };
+        max_size.next_multiple_of(convert_sectors::<F>(FILL_SECTOR_COUNT))
     }
 }
