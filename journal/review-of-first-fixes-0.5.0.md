@@ -103,3 +103,28 @@ Leads:
 - Under a strict `leaderless` pin, the p99 was above 3 s for 11 s after a kill.
 - One of two runs of watches on six nodes had gaps, probably from moves, which were not logged.
 - A counter addition in the store took 1.7 to 1.8 µs instead of 1.1 to 1.5 once large values were kept apart, on a busy machine.
+
+## At the limits, after the speed work
+
+| Part | What ran at `5e88b57b` | Finds | Of them regressions |
+|---|---|---|---|
+| The core | 25 rounds with a new checker: 3.2 million requests and 600,000 attempts of holds, on 3 to 55 nodes, at up to 60,000 per second. No loss or wrong answer. | 2 | 1 |
+| Clients, with TLS and tokens | Seven recorded rounds with 1.3 million additions and 9 million watch events; go-redis 8.11.5, 9.7.3 and 9.24.1; 3,838 comparisons with Redis 8.8 | 4 | 2 |
+| The operator's tools | 14 recorded rounds with 306,000 requests, 11 of them through an upgrade from 0.4.0; over 700 salvages; 359 damaged files. No control group's limit was tried. | 1 | 0 |
+
+The testers also reran 65 reproductions of the lost data, wrong answers, security holes, memory bounds and watches of 0.4.0. None showed its bug; three needed the adaptations above.
+
+Two arguments that no fix is possible were checked:
+
+- **go-redis.** It holds for pauses and for uploads beyond the timeout. With tokens, go-redis 8 could be recognized, but unnamed ioredis 5 would be taken for it.
+- **A salvage of different moments.** The counterexample holds, so no general repair exists. The common case looks fixable, and nobody has built that: in 8 of 8 small cases the later copies contained the earlier log.
+  Replay the logs, void each attempt with an absent part and all later ones on its keys, and verify the result with the part checksum.
+
+## Of the fixes for stalls and reports
+
+| Fixes | What held | Finds | Of them regressions |
+|---|---|---|---|
+| Backups, imports, procedures, alerts, the leader after a restart and the moves' budget | 188 exports and 123 backups had whole transactions, beside 202 killed ones; alerts in 72 random fault states; six rolling restarts | 3 | 3 |
+| Returning members and slow copies | 13 recorded rounds with 165,340 requests | 1 | 1 |
+| Placement and full disks | 11 rounds of membership changes, three of them through an upgrade; about 20 runs on full disks | 2 | 2 |
+| The guard for go-redis, and clock steps | Nine earlier scripts, and two random schedules of steps and restarts | 3 | 1 |
