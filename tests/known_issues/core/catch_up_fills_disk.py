@@ -1,4 +1,4 @@
-"""A node with 2 kB of free disk space per replica must not exit after a pause in which it has missed no write.
+"""A node with 20 bytes of free disk space per replica must not exit after a pause in which it has missed no write.
 
 --control omits the pause. The script needs a mount namespace of its own.
 """
@@ -11,7 +11,7 @@ from pathlib import Path
 
 from harness import IS_CONTROL, RedisError, run_test, wait_until, write_log
 
-RANGE_COUNT, FREE_BYTES_PER_REPLICA = 3_000, 2_000
+RANGE_COUNT, FREE_BYTES_PER_REPLICA = 3_000, 20
 
 
 def run_until_answered(node, commands):

@@ -71,6 +71,7 @@ async fn script_that_tests_a_key_twice_across_its_expiry_gets_one_answer() {
     let mut client = connect_node(&cluster, NodeId(2));
     // On a slow machine the key can expire before the first script, and the scripts must run across the expiry.
     let has_crossed_expiry = [1_000, 4_000, 16_000].into_iter().any(|ttl_ms| {
+        let started_at = std::time::Instant::now();
         client.assert_replies(&[(&format!("SET a 1 PX {ttl_ms}"), "+OK")]);
         let mut replies = Vec::new();
         wait_until("the key has expired", || {
@@ -78,6 +79,7 @@ async fn script_that_tests_a_key_twice_across_its_expiry_gets_one_answer() {
             replies.last().unwrap() != "*2 :1 :1"
         });
         assert_eq!(replies.last().unwrap(), "*2 :0 :0", "{replies:?}");
+        assert!(started_at.elapsed().as_millis() >= ttl_ms, "the key expired before {ttl_ms} ms");
         client.assert_replies(&[("GET b", "0")]);
         replies.len() > 1
     });
