@@ -6,12 +6,12 @@ Found by an independent test, by a model. It is the remainder of [an earlier bug
 
 **Cause.** `MoveBudget::track_own_copies` takes a count that has not changed for 30 s for a missing donor, although the copy is arriving.
 
-**Failed attempt.** Each snapshot part of a range with this node as a member restarted the 30 s. The test below still failed, and the change was withdrawn. That failure was not traced: the test's parts may be over 30 s apart. The change was not run on real processes.
+**Fix.** Each snapshot part of a range with this node as a member restarts the 30 s. That suffices at 64 kB/s in the simulator, and not at 16 or 8 kB/s; at 8 kB/s the copy restarted 28 times. The change was not run on real processes.
 
-**Tests.** The expected failure `repair_does_not_fill_a_target_whose_own_copy_is_slow` (`crates/simulator/tests/regressions/capacity.rs`), in which a node with a limit of 2 MB stores 2.4 MB.
+**Tests.** `crates/simulator/tests/regressions/capacity.rs` has both rates. In the expected failure `repair_does_not_fill_a_target_whose_own_copy_barely_progresses`, a node with a limit of 2 MB stores 2.4 MB.
 
 ## Record
 
 - Class: B
-- State: Open
+- State: Partly fixed after 0.4.0
 - Test: `repair_does_not_fill_a_target_whose_own_copy_is_slow`

@@ -162,6 +162,11 @@ impl CatchUp {
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 
+    /// Returns whether the latest known epoch has `node` as a member.
+    pub fn has_member(&self, node: NodeId) -> bool {
+        self.epoch.find_member(node).is_some()
+    }
+
     /// Returns whether a move waits for this catch-up, because the node has accepted the replica as a learner, or a drain
     /// needs it as a holder.
     fn is_awaited_by_move(&self, context: &NodeContext) -> bool {

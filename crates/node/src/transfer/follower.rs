@@ -334,6 +334,7 @@ impl CatchUps {
         let lacks_memory =
             part_bytes.is_some_and(|size| !self.has_image_memory(id, size, ranges, context));
         let catch_up = self.by_range.get_mut(&id);
+        let is_own = catch_up.as_ref().is_some_and(|item| item.has_member(context.get_own_id()));
         let allowance = (catch_up.as_ref()).map_or(DiskAllowance::Normal, |catch_up| {
             catch_up.select_disk_allowance(ranges, context)
         });
@@ -360,6 +361,9 @@ impl CatchUps {
         if let Some(size) = part_bytes {
             self.progress.record_part(size.max(MIN_PART_COST_BYTES as u64), context);
             self.arriving_ranges.insert(donor, id);
+            if is_own {
+                self.move_budget.record_own_progress(now_us);
+            }
             context.log_backlogs.record_snapshot_part(now_us);
         }
         let is_rebuild = lacks_state(id, ranges);

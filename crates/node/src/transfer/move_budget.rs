@@ -14,7 +14,7 @@ use crate::range::RangeTable;
 
 /// The share of `max_data_bytes` that automatic moves may fill, in percent. The rest stays for writes.
 const MAX_AUTOMATIC_PERCENT: u64 = 90;
-/// After this time without a change of their count, the ranges that the node has yet to fetch delay no move. They may have
+/// After this time without progress, the ranges that the node has yet to fetch delay no move. They may have
 /// no donor.
 const OWN_COPIES_TIMEOUT_US: u64 = 30_000_000;
 const WARNING_INTERVAL_US: u64 = 60_000_000;
@@ -23,9 +23,10 @@ const WARNING_INTERVAL_US: u64 = 60_000_000;
 pub(crate) struct MoveBudget {
     /// The sizes of the admitted replicas that have not arrived yet.
     reserved_bytes: BTreeMap<RangeId, u64>,
-    /// The count of own ranges that the node had yet to fetch at the last offer, and since when.
+    /// The count of own ranges that the node had yet to fetch at the last offer.
     own_copy_count: u64,
-    own_copy_count_since_us: u64,
+    /// When that count last changed, or a part of such a range arrived.
+    own_progress_at_us: u64,
     next_warning_us: u64,
 }
 
@@ -63,12 +64,16 @@ fn is_within_data_limit(
 }
 
 impl MoveBudget {
-    /// Returns `count`, or 0 if it has not changed for [`OWN_COPIES_TIMEOUT_US`].
+    pub(super) fn record_own_progress(&mut self, now_us: u64) {
+        self.own_progress_at_us = now_us;
+    }
+
+    /// Returns `count`, or 0 if those copies have not progressed for [`OWN_COPIES_TIMEOUT_US`].
     fn track_own_copies(&mut self, count: u64, now_us: u64) -> u64 {
         if std::mem::replace(&mut self.own_copy_count, count) != count {
-            self.own_copy_count_since_us = now_us;
+            self.own_progress_at_us = now_us;
         }
-        if now_us < self.own_copy_count_since_us + OWN_COPIES_TIMEOUT_US { count } else { 0 }
+        if now_us < self.own_progress_at_us + OWN_COPIES_TIMEOUT_US { count } else { 0 }
     }
 
     /// Returns whether the range of `offer` may move here, and then reserves its size.

@@ -300,38 +300,47 @@ fn repair_does_not_fill_a_target_that_is_being_rebuilt() {
     assert_passes(create_scenario(10, 30_000, &script));
 }
 
-/// Nodes 1 and 6 each have one range of 1.2 MB. Node 6 has room for one, and the copy of its own takes over a minute.
-/// An expected failure: the own copy delays moves only for 30 s.
-#[test]
-#[should_panic(expected = "unexpected status at 90000000 us")]
-fn repair_does_not_fill_a_target_whose_own_copy_is_slow() {
+/// Nodes 1 and 6 each have one range of `FACTOR` times 1.2 MB. Node 6 has room for one, and the copy of its own takes over a minute.
+fn assert_slow_own_copy_keeps_its_room<const FACTOR: u64>() {
     let first_epochs = run_passing_scenario(create_scenario(10, 7_000, &[])).recorded_epochs;
     let fill_range = |node: u32| -> Script {
         let index = first_epochs.iter().position(|epoch| epoch.find_member(NodeId(node)).is_some());
         let prefix = format_key(index.expect("each node has a replica"));
         let put_value = |offset: u64| {
             let key = format!("{prefix}-{offset}").leak();
-            send_put(6_000 + 100 * offset + u64::from(node), 2, key, 100_000)
+            send_put(6_000 + 100 * offset / FACTOR + u64::from(node), 2, key, 100_000)
         };
-        (0..12).flat_map(put_value).collect()
+        (0..12 * FACTOR).flat_map(put_value).collect()
     };
     let script = [
         fill_range(1),
         fill_range(6),
-        create_script(8_000, Action::SetDataLimit(NodeId(6), 2_000_000)),
-        create_script(8_000, Action::LimitBulkChannel(NodeId(6), Some(16_000))),
+        create_script(8_000, Action::SetDataLimit(NodeId(6), 2_000_000 * FACTOR)),
+        create_script(8_000, Action::LimitBulkChannel(NodeId(6), Some(16_000 * FACTOR))),
         inject_fault(8_000, &[6], NodeFault::Wipe, 100),
         create_script(11_000, Action::DeclareLost(NodeId(1))),
         create_script(75_000, Action::LimitBulkChannel(NodeId(6), None)),
         create_script(
             90_000,
             Action::CheckStatus(NodeId(6), |status| {
-                (1_200_000..2_000_000).contains(&status.data_bytes)
+                (1_200_000 * FACTOR..2_000_000 * FACTOR).contains(&status.data_bytes)
             }),
         ),
         set_data_limit(90_001, 6, epochkv_node::Settings::default().max_data_bytes, 10),
     ];
     assert_passes(create_scenario(10, 90_000, &script));
+}
+
+#[test]
+fn repair_does_not_fill_a_target_whose_own_copy_is_slow() {
+    assert_slow_own_copy_keeps_its_room::<4>();
+}
+
+/// An expected failure: at 16 kB/s the node sees no progress of its own copy for 30 s.
+#[test]
+#[should_panic(expected = "unexpected status at 90000000 us")]
+fn repair_does_not_fill_a_target_whose_own_copy_barely_progresses() {
+    assert_slow_own_copy_keeps_its_room::<1>();
 }
 
 /// One range of node 1 has 400 kB, and the others are empty. Node 6 has room for it, but not for one such range per own range.
