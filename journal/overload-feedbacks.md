@@ -66,3 +66,48 @@ The first three seconds of the rush still take up to 3.7 s.
 - Bookings on starved processes still fail 20 s after the load. A run with twelve keys had too little CPU time for its base load, so the overdraft is not confirmed on processes.
 - The inquiries' budget does not shrink under overload, and refusals cost the origin CPU time that closes its windows.
 - A returning majority without spare CPU time, and the large switch's 2%, were not changed. In the simulator's cut at 30% of the capacity, the range serves nothing for 3 s, of which the cut is 1.4 s. The backlog then needs 1.5 s, and the timeout is 4 s.
+
+## An independent measurement
+
+A model that had not written the change timed `5e88b57b` (*before*) and the code with it (*new*) alternately, on a dedicated machine with 32 cores, with thin LTO. The new build also had the fixes
+for returning members, placement and backups. Times are in ms, and *withheld* is the CPU seconds that the host withheld in a run of about 110 s. Every history passed its check.
+
+The main job on 45 nodes, with `scripts/benchmark workloads/opening-multi-leg.toml --time-scale 0.2 --workers-per-region 1 --max-keys 300000`. No request failed.
+
+| Build | Withheld | Bookings' p50 | p99 | Worst second | Write p99 | Read p99 | Cores | Bytes per write |
+|---|---|---|---|---|---|---|---|---|
+| Before | 1.2 | 255 | 456 | 715 | 417 | 402 | 17.6 | 1,208 |
+| New | 11.5 | 258 | 326 | 361 | 299 | 287 | 17.8 | 1,205 |
+| Before | 14.6 | 257 | 332 | 406 | 309 | 300 | 17.3 | 1,206 |
+| New | 7.8 | 255 | 307 | 315 | 288 | 277 | 17.2 | 1,208 |
+| Before | 15.1 | 256 | 317 | 348 | 295 | 285 | 17.1 | 1,206 |
+| New | 17.1 | 256 | 308 | 324 | 291 | 279 | 16.4 | 1,206 |
+
+A node with a CPU quota of 13 to 21% failed none of 167,430 bookings in each run of either build. On a saturated machine both builds fail over a third of them.
+
+The streams of `workloads/separate-machines/booking-limits.toml`, in phases of 5 to 10 s. The rate after each overload is 22,500/s.
+
+| | Before | New | Before | New | Before | New |
+|---|---|---|---|---|---|---|
+| Withheld | 4.4 | 46.3 | 28.9 | 8.3 | 0.7 | 49.0 |
+| 36,000/s, none failed: p99 | 320 | 288 | 298 | 288 | 289 | 304 |
+| Cores | 16.5 | 15.9 | 15.2 | 14.6 | 15.1 | 15.6 |
+| A node pauses for 3 s, none failed: p99 | 816 | 1,338 | 653 | 648 | 678 | 690 |
+| Worst second | 1,033 | 1,523 | 921 | 896 | 977 | 897 |
+| 22,500/s, none failed: p99 | 279 | 274 | 271 | 266 | 265 | 273 |
+| Cores | 13.2 | 13.3 | 13.1 | 12.2 | 11.6 | 13.0 |
+| 90,000/s: failed of 718,597 | 184,050 | 90,405 | 116,947 | 86,069 | 11,171 | 97,339 |
+| p50 | 1,630 | 946 | 1,092 | 925 | 664 | 1,019 |
+| Cores | 24.7 | 24.0 | 24.0 | 24.4 | 24.5 | 23.7 |
+| After it: failed of 180,237 | 11,279 | 531 | 1,187 | 2,776 | 446 | 979 |
+| Last second with a failure | 8 of 8 | 1 | 2 | 2 | 1 | 2 |
+| Twelve keys: failed of 179,620 | 82,818 | 43,582 | 50,297 | 48,363 | 31,950 | 53,591 |
+| p50 | 3,570 | 1,275 | 1,627 | 1,412 | 1,540 | 1,439 |
+| Cores | 25.3 | 24.3 | 24.3 | 24.7 | 25.6 | 23.5 |
+| After it: failed of 225,053 | 18,927 | 824 | 2,579 | 742 | 3,019 | 1,626 |
+| p99 | inf | 1,190 | inf | 1,248 | inf | 1,577 |
+| Last second with a failure | 6 | 2 | 3 | 1 | 8 | 2 |
+| Switches in and after the overloads | 200 | 0 | 0 | 0 | 100 | 0 |
+| Cut-off majority: failed of 44,950 | 0 | 0 | 0 | 0 | 0 | 0 |
+
+The only clear gain is the recovery after twelve keys. On a saturated machine the new build recovered worse in four of seven noisy pairs, and once failed 97% of the bookings for 15 s; that was not traced.

@@ -128,3 +128,35 @@ Two arguments that no fix is possible were checked:
 | Returning members and slow copies | 13 recorded rounds with 165,340 requests | 1 | 1 |
 | Placement and full disks | 11 rounds of membership changes, three of them through an upgrade; about 20 runs on full disks | 2 | 2 |
 | The guard for go-redis, and clock steps | Nine earlier scripts, and two random schedules of steps and restarts | 3 | 1 |
+| The feedbacks of an overload | [12 timed runs](overload-feedbacks.md#an-independent-measurement), and 30 on a saturated machine | 1 | 1 |
+| The second fix of the moves' budget, the hedges' budget and the expiries' limit | Repairs beside stalled ranges; 14 runs of hedges and expiries, whose failure counts were inconclusive | 1 | 1 |
+| Backups in chunks, crossed chains, starts, address hints, and the second fixes of alerts and series | 357 whole backups and exports; 122 interrupted starts; 32 phases of transactions | 0 | 0 |
+
+No independent test has run these last fixes: the wait for a bulk channel without progress, the long repair, the restart on a full disk, the room for a slow own copy, the steps of an interrupted node,
+and the undo of the rule for go-redis's streams. No mutant covers the clock's new rules, and they have no model check.
+
+| Test | Verdict | Since then |
+|---|---|---|
+| The salvage of a damaged chunk, with both records damaged | As strict | |
+| `log_bound.rs` | Weaker: nothing forced an excessive backlog | A new test does; not checked again |
+| `balancing_move_to_a_slow_node_blocks_no_repair` | Weaker: no limit on spurious verifications | It counts the control's too; not checked again |
+| The script across a key's expiry | Weaker: it accepted an expiry at once | Changed as the tester proposed |
+| `catch_up_fills_disk.py`, `partial_rebuild_exhausts_disk.py` | Both passed on 0.4.0 | The first has the free space at which the tester saw 0.4.0 fail. The second is open. |
+| The node with half of its CPU time | Weaker: its first failure hid two limits | Three expected failures; neither limit holds |
+| `alignment_of_cancellations_*` | Weaker than its first form: 2,000 ms for all requests, instead of 500 for steady bookings | Open |
+| The simulator's `execute_calls` | Weaker above 120 calls per unit of the backlog. Seed 50174076 has no test. | Open |
+| `schedule.rs` | Stricter again, but it permits intervals of 9 ms after a pause | Open |
+| 14,000 seeds moved to `.ci/extended` | No seed is lost, but they no longer gate a commit | Kept, for the duration of `.ci/run` |
+| `remaining_times_are_true_after_generated_steps_and_interruptions` | New, and not checked. Two of its 500 seeds are expected failures. | |
+| The other known issues' scripts, `salvage.rs`, `check_digests`, `REFUSAL`, the quorum reads' queue, the overload tests, and all others | As strict or stricter | |
+
+Leads:
+
+- After a burst, the client with the hedges' budget failed 36,000 to 143,000 writes, and the one without it 20,000 to 86,000, on a saturated machine. A long-lived client can still hedge 100,000 requests at once.
+- A burst of 2,000 transfers per node has a p50 of 1,401 ms instead of 478. Bookings slow down equally if 1% of their burst checks a counter, and 405 of 20,000 were refused once.
+- Two of 201 overlapping runs with `--keep-chains 1` failed with `failed to canonicalize path`. The series stayed whole.
+- Buffering a slow copy raised a node's peak memory from 235 to 346 MiB, in one run.
+- After a reboot and two kills on slow links, a returning node was ready after 70 s instead of 10 to 15.
+- On 55 starved nodes with faults, keys once stayed unreadable for 70 s after the load.
+- Under heavy load from other programs, `transactions_and_holds_pass_the_check_under_faults` fails most of its transactions, and the restart of 50,000 ranges exceeds 180 s. Both failed once in such a CI run.
+- If a whole copyset is down, the only critical alert is `EpochkvRequestsFailing`.

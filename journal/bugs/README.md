@@ -267,6 +267,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Switches and retries sustained an overload](overload/sustained-overload.md) | Partly fixed at 0.3.0 |
 | C | [A node without any pending request refused requests as overloaded](overload/answered-requests-count-as-load.md) | Fixed |
 | C | [Slow uploads keep other clients' large writes refused](overload/slow-uploads-starve-writes.md) | Open at 0.3.0 |
+| C | [The inquiries' backoff lets keys count as stalled](overload/inquiry-backoff-stalls-keys.md) | Open |
 
 ## placement
 
@@ -281,7 +282,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A move to a slow node never ended, and blocked its range's repair](placement/slow-target-blocks-repair.md) | Fixed |
 | B | [A node that substituted for a dead one gave up no replica when it filled](placement/full-substitute-keeps-replicas.md) | Fixed |
 | B | [A refused balancing move blocked a repair](placement/refused-move-blocks-repair.md) | Fixed |
-| B | [A repair overfills a node whose own copy takes over 30 s](placement/slow-own-copy-lets-repair-overfill.md) | Open |
+| B | [A repair overfills a node whose own copy takes over 30 s](placement/slow-own-copy-lets-repair-overfill.md) | Partly fixed after 0.4.0 |
 | B | [A repair returned for ever to a target that failed during each copy](placement/repair-retries-failing-target.md) | Fixed |
 | B | [A repair with a long copy alternated for ever between briefly suspected targets](placement/repair-alternates-between-targets.md) | Fixed |
 | B | [A repaired replica became unusable through the move that removed it](placement/repaired-replica-quarantined-by-move.md) | Fixed |
