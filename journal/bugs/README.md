@@ -128,6 +128,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A node with a full disk accepted moving replicas](disk-and-memory/moves-fill-full-disk.md) | Fixed |
 | B | [A repair or a drain waited for a full disk, although another node had room](disk-and-memory/full-disk-blocks-repair.md) | Fixed |
 | B | [Changes of a watched value's deadline exceeded the memory bound](disk-and-memory/watch-copies-value-per-deadline-change.md) | Fixed after 0.4.0 |
+| B | [Deletes fill the log of a full disk that has no room for a snapshot](disk-and-memory/deletes-fill-log-without-snapshot.md) | Open |
 | B | [Deletes freed no space on a full disk](disk-and-memory/deletes-leave-disk-full.md) | Fixed |
 | B | [Deletes on full disks stopped a majority](disk-and-memory/deletes-exhaust-full-disk.md) | Fixed after 0.4.0 |
 | B | [Reads of several keys filled the log of a full disk](disk-and-memory/reads-fill-log-of-full-disk.md) | Fixed |
@@ -282,6 +283,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A move to a slow node never ended, and blocked its range's repair](placement/slow-target-blocks-repair.md) | Fixed |
 | B | [A node that substituted for a dead one gave up no replica when it filled](placement/full-substitute-keeps-replicas.md) | Fixed |
 | B | [A refused balancing move blocked a repair](placement/refused-move-blocks-repair.md) | Fixed |
+| B | [A repair never ends if its range is too large for every target](placement/large-range-blocks-repair.md) | Open |
 | B | [A repair overfills a node whose own copy takes over 30 s](placement/slow-own-copy-lets-repair-overfill.md) | Partly fixed after 0.4.0 |
 | B | [A repair returned for ever to a target that failed during each copy](placement/repair-retries-failing-target.md) | Fixed |
 | B | [A repair with a long copy alternated for ever between briefly suspected targets](placement/repair-alternates-between-targets.md) | Fixed |
@@ -300,6 +302,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A blocked drain named no cause if the absent member was draining too](placement/blocked-drain-without-cause.md) | Fixed |
 | C | [A drain waited indefinitely for a slow member](placement/drain-waits-for-slow-member.md) | Fixed |
 | C | [A node that started with a full disk gave up its replicas at once](placement/start-with-full-disk-evacuates.md) | Fixed |
+| C | [A region's only node keeps its replicas while it is full or slow](placement/only-node-of-region-keeps-replicas.md) | Open |
 | C | [`can-stop` permitted stopping the target of a move](placement/can-stop-ignored-move-target.md) | Fixed |
 
 ## policy
@@ -399,6 +402,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A past `fast_clocks_from_s` used up the repair of a range](request-ids/past-time-used-up-repair.md) | Fixed |
 | C | [A removal missed old IDs after `cluster init` under fast clocks](request-ids/removal-after-future-init.md) | Partly fixed at 0.3.0 |
 | C | [A starting node with a slow clock reported an unknown outcome with an expired ID](request-ids/unknown-write-has-expired-id.md) | Fixed, unless the first peers to report have the same slow clock |
+| C | [Two running nodes execute no ID that expires between their clocks](request-ids/two-clocks-refuse-live-id.md) | Open |
 | C | [`request-id remove` skipped the IDs of recent transactions](request-ids/removal-skips-queued-ids.md) | Fixed |
 
 ## rollbacks
@@ -491,6 +495,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A node with a stalled disk answered no request](slow-members/stalled-disk-no-answer.md) | Fixed |
 | B | [A node with too little CPU time failed its region's bookings](slow-members/slow-node-fails-bookings.md) | Partly fixed after 0.4.0 |
 | B | [A raised failure timeout and a slow disk caused endless switches](slow-members/raised-timeout-switch-loop.md) | Fixed |
+| B | [A rebuild that takes its node's CPU time delays the writes of the other nodes](slow-members/rebuild-delays-writes.md) | Open |
 | B | [A returning member never voted while the writes exceeded its donor's link](slow-members/return-waits-for-overloaded-channel.md) | Fixed after 0.4.0 |
 | B | [A slow member postponed a catch-up that its range needed](slow-members/slow-member-stalls-range.md) | Fixed |
 | B | [A slow member postponed its copy because it counted a lost voter](slow-members/slow-member-counts-lost-voter.md) | Fixed |
@@ -573,6 +578,8 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A one-way cut between two members skips versions within a call](watches/one-way-cut-skips-versions.md) | Fixed |
 | A | [A watch skipped versions after a fault of its own node](watches/gateway-fault-skips-versions.md) | Fixed |
 | A | [One large value for many watchers made a watcher of another key skip versions](watches/large-value-overflows-other-watchers.md) | Fixed |
+| B | [A resumed watch delivers nothing while the range of its first key has no majority](watches/resumed-watch-waits-for-first-range.md) | Open |
+| B | [A watch of all keys overloads its gateway, and delays that node's writes](watches/watch-of-all-keys-overloads-gateway.md) | Open |
 | B | [Stalled watchers blocked the reading watchers of their connection](watches/stalled-watchers-block-their-connection.md) | Fixed |
 | B | [Watchers that stopped reading got the reading ones disconnected](watches/stalled-watchers-fill-client-buffers.md) | Fixed |
 | C | [A node refused watches from 9,800, and then disconnected the running ones](watches/idle-watches-count-as-stalled.md) | Fixed |

@@ -54,6 +54,7 @@ SLOW_SCRIPTS = [
     "tools/remnants_need_disk_space.py",
     "tools/return_to_staggered_copies.py",
     "tools/slow_clocks_execute_expired_id.py",
+    "tools/stalled_watches_delay_large_response.py",
     "tools/two_undetected_rollbacks.py",
 ]
 # The bugs of these must not return.

@@ -31,4 +31,4 @@ That has [a fix of its own](log-write-without-space.md): a node whose log finds 
 
 - Class: B
 - State: Partly fixed after 0.4.0
-- Test: `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica`
+- Test: `full_member_fetches_empty_deltas_with_500_free_bytes_per_replica`; `all_ranges_serve_beside_a_full_member_with_500_free_bytes_per_replica` (expected to fail)

@@ -15,6 +15,6 @@ clients retry it with a new ID. Waiting only for the cluster's time would stop t
 
 - Class: C
 - State: Fixed, unless the first peers to report have the same slow clock
-- Test: `id_from_the_slow_clock_of_a_starting_node_gets_no_unknown_outcome`
+- Test: `id_from_the_slow_clock_of_a_starting_node_gets_no_unknown_outcome`; `id_from_the_slow_clock_of_a_starting_node_is_refused_beside_a_peer_that_is_as_slow` (expected to fail)
 - Cost of the fix: The first writes after a start wait for a peer's gossip
 - ID in the customer's list: FB7

@@ -18,6 +18,8 @@ A script also reported its bug with status 1, which is Python's status for a fai
 
 **Fix.** Every expected failure is strict, the bug's status is 10, and any other error fails the test. Each control is a test that must pass. `.ci/run` has three quick scripts, and `.ci/extended` has the rest.
 
+**Cost.** None for the product. `.ci/run` takes 7 s for the quick scripts, and `.ci/extended` 12 minutes for the others and the controls.
+
 **Limit.** The machine had a load average above 100. The two scripts in `stress/` showed their bugs there, but so did their controls, so they are unverified on idle CPUs.
 
 ## Record

@@ -15,4 +15,4 @@ A catch-up leaves room for the watches that have caught up, and a call that wait
 
 - Class: B
 - State: Fixed
-- Test: `reading_watcher_keeps_its_call_while_stalled_ones_fill_its_connection`
+- Test: `reading_watcher_keeps_its_call_while_stalled_ones_fill_its_connection`; `tools/stalled_watches_delay_large_response.py` (expected to fail)

@@ -193,6 +193,54 @@ fn reads_of_several_keys_are_refused_while_a_full_disk_has_no_room_for_a_snapsho
     assert!(matches!(responses.last(), Some(Response::Refused(_))), "{:?}", responses.last());
 }
 
+/// Deletes 5,000 values of 5 kB on a full disk with `free_mib`. Their snapshot has 45 MB, and the deletes log 20 MB of keys.
+fn delete_large_keys_on_full_disk(free_mib: u64) {
+    let (data, marker) = (MemoryFileSystem::new(), MemoryFileSystem::new());
+    let mut process =
+        Process::try_start_with_log_limit(1, &data, &marker, 512 * MIB).unwrap().apply_genesis();
+    let create_writes = |step: u64, request_id: &'static str, operation: &Operation| {
+        Vec::from_iter((0..10).map(|index| {
+            let key = format!("{step}/{index}/{}", "k".repeat(4_000)).into();
+            Request::Write(Command {
+                key,
+                request_id: request_id.into(),
+                operation: operation.clone(),
+            })
+        }))
+    };
+    let (value, condition) = (vec![7; 5_000].into(), Condition::Always);
+    let put = Operation::Put { value, condition, returns_previous: false };
+    (0..500).for_each(|step| _ = process.run_step(create_writes(step, "put", &put)));
+    let disk_bytes = data.get_used_size() + free_mib * MIB;
+    data.set_capacity(disk_bytes);
+    process.node.set_disk_full(true);
+    let (delete, mut delete_count) = (Operation::Delete { condition: Condition::Always }, 0);
+    for step in 0..500 {
+        process.node.record_free_disk_space(disk_bytes - data.get_used_size());
+        // It panics if the log has no space.
+        let outputs = process.run_step(create_writes(step, "delete", &delete));
+        for job in outputs.jobs {
+            process.node.handle_job_result(process.worker.run(job, drop));
+        }
+        let responses = outputs.responses.iter();
+        delete_count +=
+            responses.filter(|(_, response)| matches!(response, Response::Write(_))).count();
+    }
+    assert!(delete_count > 500, "delete_count {delete_count}");
+}
+
+#[test]
+fn deletes_leave_space_for_the_log_of_a_full_disk_with_room_for_a_snapshot() {
+    delete_large_keys_on_full_disk(200);
+}
+
+/// An expected failure: no delete is refused for the size of the log, since only deletes can make the snapshot fit.
+#[test]
+#[should_panic(expected = ".segment\", error: Kind(StorageFull)")]
+fn deletes_leave_space_for_the_log_of_a_full_disk_without_room_for_a_snapshot() {
+    delete_large_keys_on_full_disk(10);
+}
+
 /// The deletes are far below the size of the log at which a checkpoint starts.
 #[test]
 fn node_with_a_full_disk_releases_the_space_of_a_few_deleted_keys() {

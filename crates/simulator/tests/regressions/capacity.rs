@@ -112,6 +112,41 @@ fn ranges_continue_without_a_node_whose_disk_or_memory_is_full_and_then_replace_
     }
 }
 
+fn fill_disk_of_node_1() -> Script {
+    [report_full_disks(8_000, &[1], true), report_full_disks(85_001, &[1], false)].concat()
+}
+
+/// Node 1 is the only node of its region, and each other region has two. Asserts that `fault` costs no range a voter.
+fn assert_only_node_of_a_region_is_replaced(fault: Script) {
+    let scenario = Scenario {
+        machine_regions: vec![0, 1, 2, 3, 4, 1, 2, 3, 4],
+        ..create_scenario(9, 85_000, &[fault])
+    };
+    let voter_counts = list_voter_counts(&run_passing_scenario(scenario).recorded_epochs);
+    assert!(voter_counts == [5], "voter_counts {voter_counts:?}");
+}
+
+#[test]
+fn only_node_of_a_region_is_replaced_if_it_is_full_and_drained() {
+    assert_only_node_of_a_region_is_replaced(
+        [fill_disk_of_node_1(), drain_node(30_000, 1)].concat(),
+    );
+}
+
+/// An expected failure: only an operator may reduce the spread over regions.
+#[test]
+#[should_panic(expected = "voter_counts [4]")]
+fn only_node_of_a_region_is_replaced_if_it_stays_full() {
+    assert_only_node_of_a_region_is_replaced(fill_disk_of_node_1());
+}
+
+/// An expected failure, with the same cause.
+#[test]
+#[should_panic(expected = "voter_counts [4]")]
+fn only_node_of_a_region_is_replaced_if_it_stays_slow() {
+    assert_only_node_of_a_region_is_replaced(stall_node_1());
+}
+
 #[test]
 fn briefly_full_disk_moves_no_replica() {
     let script = [report_full_disks(8_000, &[1], true), report_full_disks(15_000, &[1], false)];
@@ -300,6 +335,50 @@ fn repair_does_not_fill_a_target_that_is_being_rebuilt() {
     assert_passes(create_scenario(10, 30_000, &script));
 }
 
+/// One range has 1.2 MB on five nodes, and the two others have a limit of 1 MB each. Asserts that `script` and the loss of a
+/// member leave every range with five voters.
+fn assert_large_range_is_repaired(script: Script) {
+    const END_MS: u64 = 150_000;
+    let create_scenario = |end_ms, script: &[Script]| {
+        let script = [script.concat(), create_script(end_ms, Action::RecordAllEpochs)];
+        Scenario {
+            machine_regions: vec![0, 1, 2, 3, 4, 4, 4],
+            initial_node_count: 7,
+            ..create_idle_scenario(PinnedProtocol::Dependency, &script)
+        }
+    };
+    let epochs = run_passing_scenario(create_scenario(5_000, &[])).recorded_epochs;
+    let (members, spares): (Vec<_>, Vec<_>) =
+        (5..=7).partition(|&node| count_replicas(&epochs, node) > 0);
+    let set_limits = |time_ms, limit_bytes| -> Script {
+        spares.iter().flat_map(|&node| set_data_limit(time_ms, node, limit_bytes, 10)).collect()
+    };
+    let put_value =
+        |index| send_put(6_000 + 100 * index as u64, 2, format_key(index).leak(), 100_000);
+    let script = [
+        set_limits(5_000, 1_000_000),
+        (0..12).flat_map(put_value).collect(),
+        create_script(9_000, Action::DeclareLost(NodeId(members[0]))),
+        script,
+        set_limits(END_MS + 1, epochkv_node::Settings::default().max_data_bytes),
+    ];
+    let epochs = run_passing_scenario(create_scenario(END_MS, &script)).recorded_epochs;
+    let voter_counts = list_voter_counts(&epochs);
+    assert!(voter_counts == [5], "voter_counts {voter_counts:?}");
+}
+
+#[test]
+fn repair_of_a_range_that_fits_no_node_ends_after_an_operator_has_split_it() {
+    assert_large_range_is_repaired(send_command(30_000, 2, create_split("part-06")));
+}
+
+/// An expected failure: nothing splits a range that every target refuses.
+#[test]
+#[should_panic(expected = "voter_counts [4]")]
+fn repair_of_a_range_that_fits_no_node_ends_without_an_operator() {
+    assert_large_range_is_repaired(Script::new());
+}
+
 /// Nodes 1 and 6 each have one range of `FACTOR` times 1.2 MB. Node 6 has room for one, and the copy of its own takes over a minute.
 fn assert_slow_own_copy_keeps_its_room<const FACTOR: u64>() {
     let first_epochs = run_passing_scenario(create_scenario(10, 7_000, &[])).recorded_epochs;
@@ -374,13 +453,18 @@ fn repair_waits_only_briefly_for_ranges_that_its_target_cannot_fetch() {
     assert_repair_ends_beside_stalled_ranges([cut, wipe].concat(), 120_000);
 }
 
-#[test]
-fn node_that_stays_slow_is_replaced() {
+/// Stops node 1 for half of the time from 8 s to 85 s.
+fn stall_node_1() -> Script {
     let stall_node = |time_ms| {
         let stop = create_script(time_ms, Action::Stop(NodeId(1), 250_000));
         [stop, send_puts(time_ms + 300, &[1], 1)].concat()
     };
-    let script = [(8_000..85_000).step_by(500).flat_map(stall_node).collect()];
+    (8_000..85_000).step_by(500).flat_map(stall_node).collect()
+}
+
+#[test]
+fn node_that_stays_slow_is_replaced() {
+    let script = [stall_node_1()];
     assert_node_1_is_replaced(&run_passing_scenario(create_scenario(10, 85_000, &script)));
 }
 

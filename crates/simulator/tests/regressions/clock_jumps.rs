@@ -1,8 +1,8 @@
 //! The lasting effects of wrong clocks on the times of request IDs and on their records.
 
 use epochkv_consensus::{NodeId, PinnedProtocol};
-use epochkv_kv::{Command, Operation, format_request_id_with_lifetime};
-use epochkv_node::Request;
+use epochkv_kv::{Command, Operation, WriteStatus, format_request_id_with_lifetime};
+use epochkv_node::{Request, Response};
 use epochkv_simulator::{Action, NodeFault, Scenario};
 
 use super::scripts::*;
@@ -347,6 +347,37 @@ fn slightly_slow_clock_beside_stopped_nodes_executes_no_expired_id() {
 #[test]
 fn slightly_fast_clock_beside_stopped_nodes_executes_a_short_lived_id() {
     assert!(has_executed_beside_stopped_nodes(1, 12_000, 0));
+}
+
+/// Two of three nodes run, and the clock of one is `offset_ms` ahead. A new ID that lives for 5 s must execute.
+fn assert_new_id_executes_on_two_nodes(offset_ms: i64) {
+    let request_id = format_request_id_with_lifetime(START_WALL_MS + 16_000, 1, 5);
+    let write = Request::Write(Command { key: KEY.into(), request_id, operation: INCREMENT });
+    let is_applied = |response: &Response| matches!(response, Response::Write(result) if result.status == WriteStatus::Applied);
+    let script = [
+        inject_fault(5_000, &[3], NodeFault::Kill, 25_000),
+        set_wall_offsets(12_000, &[2], offset_ms),
+        create_script(16_000, Action::CheckResponse(NodeId(1), write, is_applied)),
+    ];
+    assert_passes(Scenario {
+        replica_count: 3,
+        machine_regions: vec![0, 1, 2],
+        initial_node_count: 3,
+        duration_us: 25_000_000,
+        ..create_idle_scenario(LEADER, &script)
+    });
+}
+
+#[test]
+fn two_nodes_execute_an_id_that_is_live_by_both_clocks() {
+    assert_new_id_executes_on_two_nodes(2_000);
+}
+
+/// An expected failure: either clock could be the right one.
+#[test]
+#[should_panic(expected = "unexpected response Some(Refused(Unavailable))")]
+fn two_nodes_execute_a_live_id_that_has_expired_by_the_faster_clock() {
+    assert_new_id_executes_on_two_nodes(12_000);
 }
 
 const TWO_HOURS_MS: i64 = 7_200_000;

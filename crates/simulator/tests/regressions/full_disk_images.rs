@@ -263,9 +263,16 @@ fn probes_reach_the_last_of_many_ranges_with_waiting_requests() {
     assert_last_read_is_fast(&run_with_large_deltas(&script));
 }
 
-/// Node 3 of 1,000 ranges is cut off while no client writes, and node 2 stops after its return.
-fn read_after_empty_deltas(free_bytes: u64) {
-    let keys = (0..1_000).map(|index| format!("r{index:03}").into()).collect();
+/// Returns the first key of each of 1,000 ranges.
+fn list_range_keys() -> impl Iterator<Item = String> {
+    (0..1_000).map(|index| format!("r{index:03}"))
+}
+
+/// Node 3 of 1,000 ranges is cut off while no client writes, and node 2 stops after its return. Then reads `read_keys`.
+fn run_with_empty_deltas(free_bytes: u64, read_keys: impl Iterator<Item = String>) -> RunReport {
+    let keys = list_range_keys().map(Into::into).collect();
+    let send_read =
+        |key: String| create_script(26_000, Action::Send(NodeId(1), Request::Get(key.into())));
     let script = [
         send_command(100, 1, ConfigCommand::Split { keys, reason: "test".into() }),
         create_script(1_000, Action::ReportFreeDiskSpace(NodeId(3), free_bytes)),
@@ -273,9 +280,32 @@ fn read_after_empty_deltas(free_bytes: u64) {
         cut_links(6_000, &[1, 2], &[3], 8_000),
         create_script(9_000, Action::Send(NodeId(1), Request::Get("x".into()))),
         create_script(25_000, Action::Stop(NodeId(2), 4_900_000)),
-        create_script(26_000, Action::Send(NodeId(1), Request::Get("x".into()))),
+        read_keys.flat_map(send_read).collect(),
     ];
-    assert_last_read_is_fast(&run_with_full_disk(1_000, &script, 4 << 20));
+    run_with_full_disk(1_000, &script, 4 << 20)
+}
+
+fn read_after_empty_deltas(free_bytes: u64) {
+    assert_last_read_is_fast(&run_with_empty_deltas(free_bytes, ["x".into()].into_iter()));
+}
+
+fn assert_all_ranges_serve_after_empty_deltas(free_bytes: u64) {
+    let requests = run_with_empty_deltas(free_bytes, list_range_keys()).scripted_requests;
+    let reads = requests.iter().filter(|request| request.time_us == 26_000_000);
+    let fast_count = reads.filter(|read| read.latency_us.is_some_and(|us| us < 2_500_000)).count();
+    assert!(fast_count == 1_000, "ranges have stalled: fast_count {fast_count}");
+}
+
+#[test]
+fn all_ranges_serve_beside_a_full_member_with_20_kb_free_per_replica() {
+    assert_all_ranges_serve_after_empty_deltas(20 << 20);
+}
+
+/// An expected failure: each catch-up counts as 4 KiB against half of the free space.
+#[test]
+#[should_panic(expected = "ranges have stalled")]
+fn all_ranges_serve_beside_a_full_member_with_500_free_bytes_per_replica() {
+    assert_all_ranges_serve_after_empty_deltas(500_000);
 }
 
 #[test]

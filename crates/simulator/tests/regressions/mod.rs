@@ -31,6 +31,7 @@ mod salvage;
 mod scripts;
 mod slow_nodes_in_moves;
 mod small_backlog;
+mod spare_cpu_time;
 mod splits;
 mod status_reports;
 mod switches;

@@ -143,6 +143,37 @@ fn id_from_the_slow_clock_of_a_starting_node_gets_no_unknown_outcome() {
     }
 }
 
+/// Node 1 is 300 s behind, and restarts. For 8 s it reaches only node 2, whose clock has the error `peer_offset_ms`.
+fn assert_first_write_beside_one_peer_is_refused(peer_offset_ms: i64) {
+    const OFFSET_MS: i64 = -300_000;
+    let request_id = format_request_id((START_WALL_MS + 5_200).saturating_add_signed(OFFSET_MS), 1);
+    let operation = Operation::Add { delta: 1, min: None, max: None, if_present: false };
+    let request = Request::Write(Command { key: "key-00/removed".into(), request_id, operation });
+    let is_refused =
+        |response: &epochkv_node::Response| matches!(response, epochkv_node::Response::Refused(_));
+    let script = [
+        create_script(1_000, Action::SetWallOffset(NodeId(1), OFFSET_MS)),
+        create_script(1_000, Action::SetWallOffset(NodeId(2), peer_offset_ms)),
+        inject_fault(5_000, &[1, 2], NodeFault::Kill, 100),
+        cut_links(5_000, &[3, 4, 5], &[1, 2], 8_000),
+        create_script(5_200, Action::CheckResponse(NodeId(1), request, is_refused)),
+        send_reads(14_000..14_001, 1),
+    ];
+    run_passing_scenario(create_idle_scenario(LEADER, &script));
+}
+
+#[test]
+fn id_from_the_slow_clock_of_a_starting_node_is_refused_beside_a_peer_with_the_right_time() {
+    assert_first_write_beside_one_peer_is_refused(0);
+}
+
+/// An expected failure: the only reading that the node has confirms its clock.
+#[test]
+#[should_panic(expected = "unexpected response Some(Unknown")]
+fn id_from_the_slow_clock_of_a_starting_node_is_refused_beside_a_peer_that_is_as_slow() {
+    assert_first_write_beside_one_peer_is_refused(-300_000);
+}
+
 /// The ID has expired 10 s ago, and the range's expiry time has not reached it.
 #[test]
 fn node_with_a_slow_clock_executes_no_id_that_has_expired_by_the_majority() {

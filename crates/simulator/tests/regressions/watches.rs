@@ -652,3 +652,46 @@ fn oversized_range_keeps_the_tombstones_of_a_young_cursor() {
     assert_eq!(counters.get_count("sim_watch_expired"), 0);
     assert_ne!(counters.get_count("sim_cause_split"), 0);
 }
+
+/// Two ranges have disjoint members. A watch of both resumes while the one at `stalled_index` has no majority, and must deliver
+/// a write of the other.
+fn resume_watch_beside_stalled_range(stalled_index: usize) {
+    const KEYS: [&str; 2] = ["a/1", "a/3"];
+    let keys = ["a/2", "b"].map(Into::into).into();
+    let split = send_command(100, 2, ConfigCommand::Split { keys, reason: "test".into() });
+    let record_epochs = create_script(7_000, Action::RecordAllEpochs);
+    let epochs = run_passing_scenario(create_ten_node_scenario(&[split.clone(), record_epochs]))
+        .recorded_epochs;
+    let list_members =
+        |index: usize| Vec::from_iter(epochs[index].members.iter().map(|member| member.node.0));
+    let (stalled_nodes, gateway) =
+        (list_members(stalled_index), list_members(1 - stalled_index)[0]);
+    assert!(!stalled_nodes.contains(&gateway), "{epochs:#?}");
+    let script = [
+        split,
+        inject_fault(8_000, &stalled_nodes[..3], NodeFault::Kill, 12_000),
+        send_put(9_000, gateway, KEYS[1 - stalled_index], 1),
+        start_watcher(
+            "a/",
+            gateway,
+            [
+                (7_000, Disconnect),
+                (10_000, Connect(NodeId(gateway))),
+                (19_000, Check(|keys| keys.get_key_count() == 1)),
+            ],
+        ),
+    ];
+    assert_last_request_is_answered(create_ten_node_scenario(&script));
+}
+
+#[test]
+fn resumed_watch_delivers_its_first_range_while_another_has_no_majority() {
+    resume_watch_beside_stalled_range(1);
+}
+
+/// An expected failure: only the source of the first key reports the boots that show the cursor to be of this history.
+#[test]
+#[should_panic(expected = "the watcher has the unexpected versions []")]
+fn resumed_watch_delivers_another_range_while_its_first_has_no_majority() {
+    resume_watch_beside_stalled_range(0);
+}
