@@ -266,6 +266,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Idle readers at the connection limit excluded the operator](overload/idle-connections-exclude-admin.md) | Fixed |
 | B | [Origins took a short stall for overload](overload/stall-counts-as-transaction-overload.md) | Partly fixed after 0.4.0 |
 | B | [Switches and retries sustained an overload](overload/sustained-overload.md) | Partly fixed at 0.3.0 |
+| B | [The policy's switches overload a cluster that served its load before them](overload/policy-ignores-cpu-time.md) | Open |
 | C | [A node without any pending request refused requests as overloaded](overload/answered-requests-count-as-load.md) | Fixed |
 | C | [Slow uploads keep other clients' large writes refused](overload/slow-uploads-starve-writes.md) | Open at 0.3.0 |
 | C | [The inquiries' backoff lets keys count as stalled](overload/inquiry-backoff-stalls-keys.md) | Open |
@@ -539,6 +540,7 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | D | [A test took a forwarded read for a lease read](tests/lease-test-takes-forward-for-lease.md) | Fixed |
 | D | [The audit missed a commit below a majority](tests/audit-misses-a-small-quorum.md) | Fixed |
+| D | [The control of the script for the policy's switches was overloaded itself](tests/control-of-switches-was-overloaded.md) | Fixed |
 | D | [The large-switch tests fail on a busy machine](tests/large-switch-tests-intermittent.md) | Fixed |
 | D | [The scripts of the known issues could not fail](tests/known-issue-scripts-cannot-fail.md) | Fixed |
 | D | [The simulator's operator declared an intact disk restored](tests/simulator-recounts-repaired-damage.md) | Fixed |

@@ -33,7 +33,6 @@ QUICK_SCRIPTS = [
 # Each of these runs alone, and needs four idle CPUs.
 LOAD_SCRIPTS = [
     "scale/packet_loss_fails_nodes.py",
-    "stress/switches_sustain_overload.py",
     "stress/overload_after_majority_returns.py",
 ]
 SLOW_SCRIPTS = [

@@ -51,7 +51,7 @@ switches and redirects then, so the probable cause is the other work. The unfixe
 ## Left open
 
 - With its default load on this busy machine, `overload_after_majority_returns.py` fails with and without the fix, and already before
-  its fault. At half the ranges and rate, both builds pass. So the fix is not confirmed on processes, and both scripts remain.
+  its fault. At half the ranges and rate, both builds pass. So the fix is not confirmed on processes. The other script was [replaced](../tests/control-of-switches-was-overloaded.md).
 - In simulation at 30 ms per KiB of frames, a restarted node or majority with 200 ranges still failed requests 30 s later.
 - The leader removes no duplicate records, and a donor still clones the history in one cycle.
 

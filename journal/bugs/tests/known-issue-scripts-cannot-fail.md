@@ -18,6 +18,9 @@ A script also reported its bug with status 1, which is Python's status for a fai
 
 **Fix.** Every expected failure is strict, the bug's status is 10, and any other error fails the test. Each control is a test that must pass. `.ci/run` has three quick scripts, and `.ci/extended` has the rest.
 
+`partial_rebuild_exhausts_disk.py` passed on 0.4.0 too. Its bug is of 0.3.0, on which it fails: since 0.4.0 the ranges continue without the full node, which so got no delete. Stopping a peer instead left no range with a majority.
+The script now gives a peer a nearly full disk too, and also requires reads after the deletes. A node exits with 0.3.0 in one run of one, and with 0.4.0 in three of three; three runs of the present code pass.
+
 **Cost.** None for the product. `.ci/run` takes 7 s for the quick scripts, and `.ci/extended` 12 minutes for the others and the controls.
 
 **Limit.** The machine had a load average above 100. The two scripts in `stress/` showed their bugs there, but so did their controls, so they are unverified on idle CPUs.
