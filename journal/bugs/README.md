@@ -269,6 +269,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [The policy's switches overload a cluster that served its load before them](overload/policy-ignores-cpu-time.md) | Open |
 | C | [A node without any pending request refused requests as overloaded](overload/answered-requests-count-as-load.md) | Fixed |
 | C | [Slow uploads keep other clients' large writes refused](overload/slow-uploads-starve-writes.md) | Open at 0.3.0 |
+| C | [The goodput falls for some seconds when the load rises just above the capacity](overload/goodput-dips-above-capacity.md) | Open |
 | C | [The inquiries' backoff lets keys count as stalled](overload/inquiry-backoff-stalls-keys.md) | Open |
 
 ## placement

@@ -33,6 +33,7 @@ QUICK_SCRIPTS = [
 # Each of these runs alone, and needs four idle CPUs.
 LOAD_SCRIPTS = [
     "scale/packet_loss_fails_nodes.py",
+    "stress/goodput_dips_above_capacity.py",
     "stress/overload_after_majority_returns.py",
 ]
 SLOW_SCRIPTS = [
