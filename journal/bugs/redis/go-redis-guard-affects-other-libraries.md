@@ -14,3 +14,4 @@ Found by an independent test of [the earlier fix](go-redis-guard-resets-at-pause
 - Class: A
 - State: Partly fixed
 - Test: `go_redis_9_is_recognized_without_its_name`
+- Cost of the fix: go-redis without its name is unguarded if `hello` is not its first command, or has `AUTH` in upper case. Its own handshake does neither.

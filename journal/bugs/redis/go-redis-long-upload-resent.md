@@ -1,4 +1,4 @@
-# go-redis resends a pipeline with an upload of over 3 s during a stall
+# go-redis resent a pipeline with an upload of over 3 s during a stall
 
 Found by rerunning a script of [another bug](go-redis-stream-rule-causes-resend.md) after its fix, with go-redis 9.24.1 and its defaults. 0.4.0 resends this pipeline too.
 
@@ -9,18 +9,35 @@ Found by rerunning a script of [another bug](go-redis-stream-rule-causes-resend.
 | Before the rule for streams | 6 | 4 | 2 |
 | After its revert | 8 | 4 | 1 |
 
-**Cause**, from the code and the durations. The guard's cutoff ends 3 s after the first command, because it assumes a `WriteTimeout` of 3 s. The remainder then counts as a new pipeline.
-If it stalls and reaches the connection's limits, the node stops reading for up to 2 s more, and the upload exceeds the `WriteTimeout` of 5 s.
+**Cause.** The guard's cutoff ended 3 s after the first command. Once the socket was empty between two commands, the remainder counted as a new pipeline, and the stall delayed it by up to 2.8 s more.
+Whether a read ends there is chance, hence half of the runs.
 
-**Options.** None was built.
+**Fix.** The cutoff lasts until the input pauses for 125 ms, and at most 10 s, after which both timeouts of 5 s have passed. A busy connection would never pause, because refusals are fast.
+So once input follows the last reply without a pause, the node withholds the replies to the latest input until a pause. A client that awaits its replies then causes one. Earlier replies leave every 250 ms.
 
-| Option | Cost |
+| Option | Why not |
 |---|---|
-| Keep the cutoff until the input pauses | A busy connection would get refusals indefinitely. |
-| Keep the cutoff for 5 s from go-redis 9.22 | The connection's other pipelines are refused for 2 s longer. A longer `WriteTimeout` keeps the bug. |
+| Keep the cutoff until a pause, and withhold nothing | A busy connection would get refusals for all 10 s. |
+| Keep the cutoff for 5 s from go-redis 9.22 | A longer upload keeps the bug, and the connection's other pipelines are refused for 2 s longer. |
+| Withhold from 3 s on in every cut-off pipeline, until a pause of 250 ms | Built first. It ended the resends in 17 of 17 runs, but delayed every long upload. go-redis 9.7.3 then resent a pipeline near its `ReadTimeout` on a healthy cluster, in one run at 12 Mbit/s. |
+
+Now replies are withheld only where the node used to admit the remainder, so the pause takes the place of a write's round trip.
+
+| Client, link, `SET`s | Fault | Resent before | With the fix |
+|---|---|---|---|
+| 9.24.1, 8 Mbit/s, 4,000 of 1 kB | The stall | 3 of 8 | 0 of 12 |
+| The same, through a proxy that forwards whole commands | The stall | 0 of 3, but 5.8 s | 0 of 3, in 4.4 to 4.8 s |
+| The same with 6,000 | The stall | 1 of 1 | 0 of 1 |
+| 9.7.3, 12 Mbit/s, 200,000 | None | 0 of 6, in 4.6 to 4.9 s | 0 of 6, in 4.6 to 4.7 s |
+| 9.7.3, 11 Mbit/s, 200,000, whose buffered part takes about `ReadTimeout` | None | 7 of 8 | 6 of 8 |
+
+The scripts of the guard's earlier bugs were rerun once each: the other stalls, the slow links, the unnamed client and `redis-cli --pipe`. None resent or lost a command. `FullDuplex` with 100 callers had 32% refusals, against 39% before.
+
+A pause of 125 ms exactly between two commands still starts a new pipeline, as [no server can prevent](go-redis-resends-long-pipeline.md) for every pause.
 
 ## Record
 
 - Class: A
-- State: Open
-- Test: `stalled_pipeline_of_go_redis_with_an_upload_of_4_s_is_read_within_5_s`, an expected failure
+- State: Fixed
+- Test: `stalled_pipeline_of_go_redis_with_an_upload_of_4_s_is_read_within_5_s`, `remainder_of_a_long_upload_of_go_redis_is_refused_and_the_next_pipeline_is_not`, `cutoff_ends_for_callers_who_await_their_replies`
+- Cost of the fix: A pipeline that follows a cut-off one within 125 ms is refused too. The last replies can be 125 ms late, which is more than a round trip within one region. A stream that never pauses is refused for 8 s of every 10, instead of 1 of 3.

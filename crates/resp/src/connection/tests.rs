@@ -582,9 +582,8 @@ async fn slow_pipeline_of_go_redis_that_cannot_stream_is_cut_off() {
     assert_stream_gets_no_refusal(&format_go_redis_handshake("9.7.3")).await;
 }
 
-/// A known issue: the cutoff ends after 3 s, and the stalled remainder blocks the input beyond a `WriteTimeout` of 5 s.
+/// If the cutoff ended after 3 s, the stalled remainder would block the input beyond a `WriteTimeout` of 5 s.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "go-redis resends the pipeline")]
 async fn stalled_pipeline_of_go_redis_with_an_upload_of_4_s_is_read_within_5_s() {
     let mut connection = TestConnection::with_command_limit(4);
     run_pipeline(&mut connection, &format!("{}\r\n", format_go_redis_handshake("9.24.1"))).await;
@@ -597,6 +596,94 @@ async fn stalled_pipeline_of_go_redis_with_an_upload_of_4_s_is_read_within_5_s()
     connection.run_connection(resend_time - get_time()).await;
     let unread_size = rustix::io::ioctl_fionread(&connection.server_socket).unwrap();
     assert_eq!(unread_size, 0, "go-redis resends the pipeline");
+}
+
+/// Returns a connection of go-redis whose pipeline has been cut off, 2.9 s after its start. All replies have been read.
+async fn create_connection_after_cutoff() -> TestConnection {
+    let mut connection = TestConnection::with_command_limit(1);
+    run_pipeline(&mut connection, &format!("{}\r\n", format_go_redis_handshake("9.24.1"))).await;
+    let (_, tag, sink) = connection.submit_commands("set a 1\r\nset b 1\r\n").await.remove(0);
+    connection.run_connection(Duration::from_millis(2500)).await;
+    sink.send(tag, APPLIED);
+    connection.run_connection(Duration::from_millis(390)).await;
+    assert_eq!(read_available_codes(&mut connection), ["+OK\r\n", REFUSED_WRITE]);
+    connection
+}
+
+fn read_available_codes(connection: &mut TestConnection) -> Vec<String> {
+    std::iter::from_fn(|| connection.has_unread_reply().then(|| connection.read_error_code()))
+        .collect()
+}
+
+/// Each part of the upload ends between two commands, and the socket is then empty.
+#[tokio::test(start_paused = true)]
+async fn remainder_of_a_long_upload_of_go_redis_is_refused_and_the_next_pipeline_is_not() {
+    for part_count in [2, 5, 6, 7, 30, 60] {
+        let mut connection = create_connection_after_cutoff().await;
+        let mut codes = Vec::new();
+        for index in 0..part_count {
+            let requests = connection.submit_commands(&format!("set {index} 1\r\n")).await;
+            assert!(requests.is_empty(), "write {index} of {part_count} is admitted");
+            connection.run_connection(Duration::from_millis(100)).await;
+            codes.extend(read_available_codes(&mut connection));
+            assert!(codes.len() + 3 > index, "{} replies after write {index}", codes.len());
+        }
+        assert!(codes.len() < part_count, "the last reply precedes the pause");
+        connection.run_connection(Duration::from_millis(150)).await;
+        codes.extend(read_available_codes(&mut connection));
+        assert_eq!(codes, vec![REFUSED_WRITE; part_count]);
+        assert_eq!(run_pipeline(&mut connection, "set c 1\r\n").await.0, ["+OK"]);
+    }
+}
+
+/// No part but the last ends between two commands. A delay of the last reply could exceed `ReadTimeout` on a healthy cluster.
+#[tokio::test(start_paused = true)]
+async fn upload_of_go_redis_that_cannot_be_two_pipelines_gets_its_replies_at_once() {
+    let mut connection = create_connection_after_cutoff().await;
+    connection.submit_commands("set c 1\r\nset ").await;
+    for _ in 0..10 {
+        connection.run_connection(Duration::from_millis(100)).await;
+        connection.submit_commands("c 1\r\nset ").await;
+    }
+    connection.submit_commands("c 1\r\n").await;
+    assert_eq!(read_available_codes(&mut connection), [REFUSED_WRITE; 12]);
+}
+
+/// Each caller sends its next write within 20 ms of its reply.
+#[tokio::test(start_paused = true)]
+async fn cutoff_ends_for_callers_who_await_their_replies() {
+    for caller_count in [1_usize, 8] {
+        let mut connection = create_connection_after_cutoff().await;
+        let deadline = get_time() + Duration::from_millis(600);
+        let mut idle_count = caller_count;
+        while idle_count == 0 || connection.submit_commands("set c 1\r\n").await.is_empty() {
+            assert!(get_time() < deadline, "{caller_count} callers are still refused");
+            connection.run_connection(Duration::from_millis(10)).await;
+            idle_count = idle_count.saturating_sub(1) + read_available_codes(&mut connection).len();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cutoff_ends_after_10_s_of_input_without_a_pause() {
+    let mut connection = create_connection_after_cutoff().await;
+    let deadline = get_time() + Duration::from_millis(7300);
+    while connection.submit_commands("set c 1\r\n").await.is_empty() {
+        assert!(get_time() < deadline, "the stream is still refused");
+        connection.run_connection(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shutdown_sends_the_withheld_replies_of_a_long_upload() {
+    let mut connection = create_connection_after_cutoff().await;
+    for _ in 0..3 {
+        connection.submit_commands("set c 1\r\n").await;
+        connection.run_connection(Duration::from_millis(100)).await;
+    }
+    connection.shutdown.cancel();
+    connection.run_connection(Duration::from_millis(10)).await;
+    assert_eq!(read_available_codes(&mut connection), [REFUSED_WRITE; 3]);
 }
 
 /// go-redis must download the errors within its timeout, over the link that has carried the commands.
@@ -689,6 +776,24 @@ async fn failed_watch_of_redis_py_4_does_not_guard_the_next_transaction() {
     let requests = connection.submit_commands("MULTI\r\nSET b 1\r\nEXEC\r\n").await;
     let [(Request::Transaction(transaction), ..)] = &requests[..] else { unreachable!() };
     assert!(transaction.has_one_key(), "the failed WATCH guards the transaction");
+}
+
+/// A known issue: to keep their order, transactions that write a common key reach the node one at a time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has_common_key true")]
+async fn concurrent_transactions_of_one_connection_share_a_round_trip() {
+    const TRANSACTION_COUNT: usize = 100;
+    for has_common_key in [false, true] {
+        let format_transaction = |index| {
+            let leg_index = if has_common_key { 0 } else { index };
+            format!(
+                "MULTI\r\nDECR leg/{leg_index}\r\nSET booking/{index} 1\r\nONCE {index} EXEC\r\n"
+            )
+        };
+        let commands: String = (0..TRANSACTION_COUNT).map(format_transaction).collect();
+        let requests = TestConnection::new().submit_commands(&commands).await;
+        assert_eq!(requests.len(), TRANSACTION_COUNT, "has_common_key {has_common_key}");
+    }
 }
 
 /// go-redis has sent the pipeline again by then.
