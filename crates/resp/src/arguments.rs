@@ -37,6 +37,9 @@ pub enum CommandError {
          ONCE <request-id> {0} ..., or set allow_counters_without_id on the node"
     )]
     CounterWithoutId(String),
+    /// The name of the command that needs `ONCE`.
+    #[error("ERR the node has require_request_ids set; use ONCE <request-id> {0} ...")]
+    WriteWithoutId(String),
     #[error("NOSCRIPT No matching script. Please use EVAL.")]
     UnknownScript,
     #[error("NOPROTO unsupported protocol version")]
@@ -64,6 +67,12 @@ impl CommandError {
     /// Returns whether the error depends on the token, which can change between the attempts of a command.
     pub fn is_access_error(&self) -> bool {
         matches!(self, Self::Unauthenticated | Self::Forbidden(..))
+    }
+
+    /// Returns whether an earlier attempt may have passed the check, with another token or on a node with other settings.
+    pub fn may_differ_between_attempts(&self) -> bool {
+        self.is_access_error()
+            || matches!(self, Self::CounterWithoutId(_) | Self::WriteWithoutId(_))
     }
 
     /// Returns this error as [`Self::Incompatible`], with the same text.

@@ -107,7 +107,7 @@ impl<'a> Session<'a> {
                 self.transaction.record_access_error(&error);
                 Action::Reply(match is_exec {
                     // `EXECABORT` would deny the effect of the attempt that a library is resending.
-                    true if error.is_access_error() => Reply::from_refusal(true, error),
+                    true if error.may_differ_between_attempts() => Reply::from_refusal(true, error),
                     true => Reply::from_error(error.into_exec_error()),
                     false => Reply::from_error(error),
                 })
@@ -362,10 +362,7 @@ impl<'a> Session<'a> {
         if task.is_write() && !task.has_client_id() {
             let (context, get_name) = (&self.listener_state.context, || name.to_ascii_uppercase());
             if context.requires_request_ids {
-                return Err(CommandError::Invalid(format!(
-                    "the node has require_request_ids set; use ONCE <request-id> {} ...",
-                    get_name()
-                )));
+                return Err(CommandError::WriteWithoutId(get_name()));
             }
             if task.updates_counter() && !context.allows_counters_without_id {
                 return Err(CommandError::CounterWithoutId(get_name()));

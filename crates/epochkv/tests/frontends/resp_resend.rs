@@ -3,6 +3,7 @@
 use epochkv_consensus::NodeId;
 
 use super::node::{REFUSED_WRITE, RespClient, TestNode, wait_until};
+use super::resp_transactions::execute_transaction;
 use crate::common::start_cluster;
 
 const WRITE: &str = "ONCE booking-1 DECRBY seats 2";
@@ -51,4 +52,21 @@ fn require_request_ids_refuses_every_write_outside_once() {
         client.assert_replies(&[(command, "-ERR the node has require_request_ids set")]);
     }
     client.assert_replies(&[("GET a", "1"), ("ONCE id INCR a", ":2")]);
+}
+
+/// The first attempt may have applied on a node without the setting, or before a restart with it.
+#[test]
+fn stricter_node_does_not_deny_the_effect_of_a_resent_transaction() {
+    for (setting, cause) in [
+        ("require_request_ids = true", "ERR the node has require_request_ids set"),
+        ("allow_counters_without_id = false", "ERR a client that reconnects"),
+    ] {
+        let node = TestNode::start(setting);
+        let mut client = node.connect_resp();
+        for last_command in ["EXEC", "COMMIT"] {
+            let reply = execute_transaction(&mut client, &["SET a 1", "INCR b"], last_command);
+            assert!(reply.starts_with(&format!("{REFUSED_WRITE}{cause}")), "{setting}: {reply}");
+            client.assert_replies(&[("MGET a b", "*2 $-1 $-1")]);
+        }
+    }
 }

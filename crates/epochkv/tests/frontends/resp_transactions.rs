@@ -2,7 +2,7 @@
 
 use std::net::Shutdown;
 
-use super::node::{READ_TOKEN, REQUIRE_TOKENS, RespClient, TestNode};
+use super::node::{READ_TOKEN, REFUSED_WRITE, REQUIRE_TOKENS, RespClient, TestNode};
 use crate::common::start_cluster;
 
 /// Sends `commands` between `MULTI` and `last_command`, and returns the reply to the latter.
@@ -35,13 +35,10 @@ fn commit_applies_all_commands_or_none_and_at_most_once() {
         let reply = execute_transaction(&mut client, &booking, "ONCE second COMMIT");
         assert!(reply.starts_with("-ABORTED 1 ") && reply.ends_with("out-of-bounds"), "{reply}");
     }
+    let counter_refusal = format!("{REFUSED_WRITE}ERR a client that reconnects");
     let cases: [(&[&str], &str, &str); 7] = [
-        (
-            &booking,
-            "COMMIT",
-            "-EXECABORT Transaction discarded because of: a client that reconnects",
-        ),
-        (&booking, "EXEC", "-EXECABORT Transaction discarded because of: a client that reconnects"),
+        (&booking, "COMMIT", &counter_refusal),
+        (&booking, "EXEC", &counter_refusal),
         (&booking[..2], "ONCE first COMMIT", "-IDMISMATCH"),
         (&["MSET a 1 b 1", "PING", "SET leg/1 0 NX"], "COMMIT", "-ABORTED 2 "),
         (&["SET a 1", "SET b 1 OTHER"], "COMMIT", "-ABORTED 1 "),
@@ -65,14 +62,14 @@ fn once_inside_multi_names_the_whole_transaction() {
     let mut client = node.connect_resp();
     assert_eq!(execute_transaction(&mut client, &["ONCE id INCR a", "INCR b"], "EXEC"), "*2 :1 :1");
     assert_eq!(execute_transaction(&mut client, &["INCR a", "INCR b"], "ONCE id EXEC"), "*2 :1 :1");
-    for (commands, last_command) in [
-        (["ONCE x DEL a", "ONCE y DEL b"], "EXEC"),
-        (["ONCE x DEL a", "DEL b"], "ONCE y EXEC"),
-        (["DEL a", "DEL b"], "EXEC"),
+    let id_refusal = format!("{REFUSED_WRITE}ERR the node has require_request_ids");
+    for (commands, last_command, expected) in [
+        (["ONCE x DEL a", "ONCE y DEL b"], "EXEC", "-EXECABORT"),
+        (["ONCE x DEL a", "DEL b"], "ONCE y EXEC", "-EXECABORT"),
+        (["DEL a", "DEL b"], "EXEC", &id_refusal),
     ] {
-        assert!(
-            execute_transaction(&mut client, &commands, last_command).starts_with("-EXECABORT")
-        );
+        let reply = execute_transaction(&mut client, &commands, last_command);
+        assert!(reply.starts_with(expected), "{commands:?}: {reply}");
     }
     client.assert_replies(&[
         ("DEL a b", "-ERR the node has require_request_ids"),
