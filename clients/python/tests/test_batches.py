@@ -25,7 +25,7 @@ from epochkv import (
     UnknownOutcomeError,
     WriteStatus,
 )
-from epochkv._batch import divide_requests
+from epochkv._batch import Batch, divide_requests
 from epochkv._request_id import RequestClock
 from epochkv._stream import Attempt, Stream
 from epochkv._transport import UnansweredError, _Endpoint
@@ -206,6 +206,29 @@ def test_threads_share_one_stream(client: Client, prefix: str) -> None:
     with ThreadPoolExecutor(40) as executor:
         batches = executor.map(client.execute_batch, [[Request.add(prefix, 1)] * 10] * 40)
         assert sorted(r.counter for batch in batches for r in batch) == list(range(1, 401))
+
+
+def test_async_client_limits_the_size_of_its_running_requests(
+    cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    value, max_running_count = bytes(50_000), 4
+    started_counts: list[int] = []
+
+    class ObservedBatch(Batch):
+        def run(self) -> None:
+            started_counts.append(len(self._requests))
+            super().run()
+
+    monkeypatch.setattr("epochkv._async_client.Batch", ObservedBatch)
+    monkeypatch.setattr("epochkv._async_client._MAX_RUNNING_BYTES", max_running_count * len(value))
+
+    async def write_values() -> None:
+        async with AsyncClient(cluster.list_endpoints(), timeout_s=TIMEOUT_S) as client:
+            tasks = [asyncio.ensure_future(client.put(f"{prefix}{i}", value)) for i in range(40)]
+            assert all(await asyncio.gather(*tasks))
+
+    asyncio.run(write_values())
+    assert (sum(started_counts), max(started_counts)) == (40, max_running_count)
 
 
 def test_async_client_has_every_operation(cluster: Cluster, prefix: str) -> None:

@@ -19,8 +19,11 @@ from epochkv._watch import AsyncWatch
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+# The future of a running request, and the size of its message.
+_SizedFuture = tuple[asyncio.Future[Any], int]
 # Further requests wait until some of these have their outcome.
 _MAX_RUNNING_REQUEST_COUNT = 16_384
+_MAX_RUNNING_BYTES = 32 << 20
 # For each running batch, the next one gathers requests for this long. A batch occupies a thread
 # until its slowest request ends, so their count grows only with the square root of that time.
 _DELAY_PER_BATCH_S = 0.0001
@@ -46,6 +49,7 @@ class _Dispatcher:
         self._waiting: deque[tuple[Request[Any], asyncio.Future[Any]]] = deque()
         self._is_scheduled = False
         self._running_request_count = 0
+        self._running_bytes = 0
         self._running_batch_count = 0
 
     def submit_request(self, request: Request[_Result]) -> asyncio.Future[_Result]:
@@ -65,26 +69,34 @@ class _Dispatcher:
 
     def _start_batches(self) -> None:
         self._is_scheduled = False
-        count = min(len(self._waiting), _MAX_RUNNING_REQUEST_COUNT - self._running_request_count)
-        entries = (self._waiting.popleft() for _ in range(count))
-        live_entries = [entry for entry in entries if not entry[1].cancelled()]
-        all_futures = (future for _, future in live_entries)
-        for requests in divide_requests(request for request, _ in live_entries):
+        started_requests: list[Request[Any]] = []
+        started_futures: list[_SizedFuture] = []
+        while (
+            self._waiting
+            and self._running_request_count < _MAX_RUNNING_REQUEST_COUNT
+            and self._running_bytes < _MAX_RUNNING_BYTES
+        ):
+            request, future = self._waiting.popleft()
+            if not future.cancelled():
+                size = request.message.ByteSize()
+                self._running_request_count += 1
+                self._running_bytes += size
+                started_requests.append(request)
+                started_futures.append((future, size))
+        all_futures = iter(started_futures)
+        for requests in divide_requests(started_requests):
             futures = list(itertools.islice(all_futures, len(requests)))
-            self._running_request_count += len(requests)
             self._running_batch_count += 1
             arguments = (requests, futures)
             threading.Thread(
                 target=self._run_batch, args=arguments, name="epochkv-batch", daemon=True
             ).start()
-        if self._waiting and self._running_request_count < _MAX_RUNNING_REQUEST_COUNT:
-            self._schedule_batches()
 
     def _call_on_loop(self, function: Callable[..., None], *arguments: object) -> None:
         with contextlib.suppress(RuntimeError):  # The loop is closed, so no task waits.
             self.loop.call_soon_threadsafe(function, *arguments)
 
-    def _run_batch(self, requests: list[Request[Any]], futures: list[asyncio.Future[Any]]) -> None:
+    def _run_batch(self, requests: list[Request[Any]], futures: list[_SizedFuture]) -> None:
         unresolved = dict(enumerate(futures))
         try:
             report = partial(self._call_on_loop, self._resolve_futures, unresolved)
@@ -94,13 +106,15 @@ class _Dispatcher:
         else:
             self._call_on_loop(self._end_batch, unresolved, None)
 
-    def _end_batch(self, unresolved: dict[int, asyncio.Future[Any]], error: object) -> None:
+    def _end_batch(self, unresolved: dict[int, _SizedFuture], error: object) -> None:
         self._running_batch_count -= 1
         self._resolve_futures(unresolved, [(index, error) for index in unresolved])
 
-    def _resolve_futures(self, futures: dict[int, asyncio.Future[Any]], outcomes: Outcomes) -> None:
+    def _resolve_futures(self, futures: dict[int, _SizedFuture], outcomes: Outcomes) -> None:
         for index, outcome in outcomes:
-            if (future := futures.pop(index)).cancelled():
+            future, size = futures.pop(index)
+            self._running_bytes -= size
+            if future.cancelled():
                 continue
             if isinstance(outcome, Exception):
                 future.set_exception(outcome)
