@@ -58,17 +58,17 @@ Four reproductions were adapted to a changed interface. A tester judged each as 
 
 ## Leads
 
-Nobody has reproduced these.
+Nobody has reproduced these, unless a line says so.
 
 - A restarted node seems to copy a range twice across a switch. It failed `split_is_chosen_again_after_one_part_has_a_later_route` on one intermediate commit.
 - The simulator's `transaction_overload` tests failed on three intermediate commits, after changes of a byte per frame. Their cause was not fixed.
 - A node of 0.4.0 once logged `invalid snapshot ... has no header` from an upgraded donor, after both had restarted. It recovered.
-- One of five retries of a pipeline of 300 large results returned only 240.
+- One of five retries of a pipeline of 300 large results returned only 240. Reproduced, and no bug: 90 MB of replies exceed the connection's share of the [client buffers](../docs/operate/memory.md#client-buffers), so 16 to 76 get `UNKNOWN`, also in 0.4.0. Retries of 100 return all.
 - `KeyOverdue` once refused one of nine conditional transactions, at an added round trip of 540 ms.
 - `purged_key_still_rejects_a_part_below_its_timestamp` passes with the mutant `purge-drops-timestamp`, also before the changes of transactions.
-- Python's `AsyncClient` limits its requests by count only: 41% of 12,000 values of 50 kB ended as unknown, in one run. `get_many` reports no hold as one.
+- Reproduced: Python's `AsyncClient` [limited its requests by count only](bugs/clients/async-client-has-no-size-limit.md), and `get_many` [reports no hold as one](bugs/clients/get-many-reports-no-hold.md).
 - A reader's unused `SCAN` cursors can evict those of others. A token with 20,000 prefixes cannot confirm a hold.
-- A retry of `confirm` with the hold's UUID in another case gets `id_mismatch`.
+- Reproduced: a retry of `confirm` with the hold's UUID in another case [gets `id_mismatch`](bugs/transactions/retry-with-other-case-of-hold-id.md).
 - `remove_old_chains` counts a chain with missing files among the kept ones. An import in the other `--overwrite` mode leaves the first mode's checkpoint.
 - One outlying measurement of chronyd may disable local reads for hours at long polling intervals.
 - The hook timer of scripts calls `lua_sethook` from another thread, which is formally a data race.

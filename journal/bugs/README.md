@@ -81,6 +81,8 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [Python's writes were refused after a clock correction](clients/python-cached-future-time.md) | Fixed |
 | C | [Writes ran past their timeout](clients/write-exceeds-timeout.md) | Fixed |
 | C | [`--endpoints "a:1, b:2"` was refused](clients/endpoints-with-spaces.md) | Fixed |
+| C | [`AsyncClient` timed out its own large writes](clients/async-client-has-no-size-limit.md) | Fixed |
+| C | [`get_many` reports a hold as a plain key](clients/get-many-reports-no-hold.md) | Open |
 
 ## cluster-identity
 
@@ -339,12 +341,12 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [The retry of an applied script got `ERR`](redis/script-retry-gets-size-error.md) | Fixed |
 | A | [The rule for streams let go-redis apply a plain pipeline twice](redis/go-redis-stream-rule-causes-resend.md) | Fixed |
 | A | [With no fault, go-redis applied a long pipeline's writes up to four times](redis/go-redis-resends-long-pipeline.md) | Partly fixed |
-| A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed for tokens |
+| A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed for tokens and the rules on request IDs |
 | A | [`EXEC` applied half of a transaction that had a time above 2^52 ms](redis/multi-incompatible-command-applies-half.md) | Fixed |
 | A | [`INCRBY` reported a success that had not happened](redis/incrby-false-success.md) | Fixed |
 | A | [`RESOLVE` said `applied` for a script without effect](redis/resolve-confirms-script-without-effect.md) | Fixed |
 | A | [`table.insert` with a fractional index lost an element](redis/script-replaced-functions.md) | Fixed |
-| A | [go-redis resends a pipeline with an upload of over 3 s during a stall](redis/go-redis-long-upload-resent.md) | Open |
+| A | [go-redis resent a pipeline with an upload of over 3 s during a stall](redis/go-redis-long-upload-resent.md) | Fixed |
 | B | [A Redis connection kept its largest input buffer](redis/redis-input-buffer.md) | Fixed |
 | B | [A large Redis pipeline deadlocked](redis/redis-pipeline-deadlock.md) | Fixed |
 | B | [A token with the role `read` stalled other clients' scripts](redis/script-exceeds-cpu-limit.md) | Fixed |
@@ -353,6 +355,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [One `SCAN MATCH` blocked a node for seconds](redis/redis-match-blocks-node.md) | Fixed |
 | B | [The guard refused a third of go-redis's full-duplex commands](redis/go-redis-full-duplex-refused.md) | Open |
 | B | [The outcome of a script with many conflicts could never be learned](redis/script-chain-outlasts-timeout.md) | Fixed |
+| B | [Transactions with a common key take one round trip each on one connection](redis/common-key-serializes-transactions.md) | Open |
 | C | [A connection with many unknown transactions cancelled their IDs](redis/client-ids-cancelled-in-background.md) | Fixed |
 | C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Partly fixed |
 | C | [A script's limit of written values counted other scripts](redis/script-limit-counts-its-round.md) | Fixed |
@@ -568,6 +571,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |
 | B | [While a minority was down, its regions lost over half of their conditional transactions](transactions/key-limit-starves-origins.md) | Fixed after 0.4.0 |
 | C | [A burst of transactions that check one common key took several round trips](transactions/key-limit-delays-common-check.md) | Fixed after 0.4.0 |
+| C | [A retry with the hold's UUID in another case gets `id_mismatch`](transactions/retry-with-other-case-of-hold-id.md) | Open |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
 | C | [Conditional transactions on two hot keys may have lost 10 to 20% of their rate](transactions/lower-chain-throughput.md) | Open |
 | C | [Transactions on common keys starved under a strict `leaderless` pin](transactions/starvation-in-dependency-order.md) | Fixed after 0.4.0 |

@@ -95,6 +95,26 @@ async fn refusal_of_a_misnamed_endpoint_names_a_remedy_that_works() {
     check_pinned_cluster(vec![healthy_node]).await;
 }
 
+/// An expected failure: a node with a mistyped name looks like a node of a copy. With the right name, the client connects.
+#[tokio::test]
+#[should_panic(expected = "cluster_name \"typo\"")]
+async fn client_connects_beside_an_endpoint_with_a_mistyped_name() {
+    for name in ["copy", "typo"] {
+        let healthy_node = start_node(|_| Some(create_answer(Some(7)))).await;
+        let get_answer = move |_| {
+            Some(GetDirectoryResponse { cluster_name: name.into(), ..create_answer(Some(7)) })
+        };
+        let endpoints = [healthy_node, start_node(get_answer).await];
+        let timeout = Duration::from_secs(120);
+        let options =
+            ClientOptions { timeout, hedge_delay: timeout, ..ClientOptions::new(endpoints) };
+        match AdminClient::new(options).unwrap().get_cluster_id().await {
+            Ok(cluster_id) => assert_eq!(cluster_id, 7),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
 /// The client makes 9 concurrent calls, so it asks the last of 15 endpoints only after 6 have answered, of which 5 are a majority.
 #[tokio::test]
 async fn client_learns_the_name_after_a_majority_without_one() {

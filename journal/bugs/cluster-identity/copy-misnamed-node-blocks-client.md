@@ -18,5 +18,5 @@ only endpoint, they are refused after the timeout, with both names in the error.
 
 - Class: C
 - State: Fixed
-- Test: `refusal_of_a_misnamed_endpoint_names_a_remedy_that_works`
+- Test: `refusal_of_a_misnamed_endpoint_names_a_remedy_that_works`; `client_connects_beside_an_endpoint_with_a_mistyped_name` is the expected failure for the refusal
 - Cost of the fix: Commands fail unless most endpoints have the right name

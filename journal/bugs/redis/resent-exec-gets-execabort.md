@@ -15,5 +15,5 @@ A single command keeps its `ERR`, as it keeps `NOPERM`: neither code says that a
 
 - Class: A
 - State: Fixed for tokens and the rules on request IDs
-- Test: `resend_with_a_narrowed_or_missing_token_does_not_deny_the_effect_of_a_transaction`, `stricter_node_does_not_deny_the_effect_of_a_resent_transaction`
+- Test: `resend_with_a_narrowed_or_missing_token_does_not_deny_the_effect_of_a_transaction`, `stricter_node_does_not_deny_the_effect_of_a_resent_transaction`; `smaller_message_limit_does_not_deny_the_effect_of_a_resent_transaction` is the expected failure
 - Cost of the fix: A first attempt with an insufficient token, or without a required `ONCE`, gets `UNKNOWN` too

@@ -13,5 +13,5 @@ For the same reason, a record from below version 6 still shows them, unless the 
 
 - Class: A
 - State: Fixed for records of cluster version 6
-- Test: `resolve_reports_no_encoded_deadline_as_a_value`
+- Test: `resolve_reports_no_encoded_deadline_as_a_value`; `resolve_omits_the_encoded_lifetime_in_a_record_of_version_5` is the expected failure
 - Cost of the fix: Two bytes in such a record

@@ -70,3 +70,21 @@ fn stricter_node_does_not_deny_the_effect_of_a_resent_transaction() {
         }
     }
 }
+
+/// An expected failure: a command above `max_message_bytes` counts as invalid on every node.
+#[test]
+#[should_panic(expected = "max_message_bytes 2000000: -EXECABORT")]
+fn smaller_message_limit_does_not_deny_the_effect_of_a_resent_transaction() {
+    let value = "v".repeat(700_000);
+    for max_size in [4_000_000, 2_000_000] {
+        let node = TestNode::start(&format!("[limits]\nmax_message_bytes = {max_size}"));
+        let mut client = node.connect_resp();
+        client.execute(&["MULTI"]);
+        client.execute(&["MSET", "a", &value, "b", &value, "c", &value]);
+        let reply = client.execute(&["EXEC"]);
+        assert!(
+            reply == "*1 +OK" || reply.starts_with(REFUSED_WRITE),
+            "max_message_bytes {max_size}: {reply}"
+        );
+    }
+}

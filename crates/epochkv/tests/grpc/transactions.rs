@@ -167,6 +167,39 @@ async fn release_that_would_overflow_a_counter_fails_and_keeps_the_hold() {
     assert_eq!(Vec::from_iter(values), [&[None], &expected[..]].concat());
 }
 
+/// The manual lets a resolve name any key of a transaction, so a release must use the client's ID on each counter.
+#[tokio::test]
+async fn resolve_on_a_counter_reports_or_cancels_a_release() {
+    let cluster = crate::common::start_cluster(1).await;
+    let client = crate::common::connect_client(&cluster, None).await;
+    client.put("leg", "10").await.unwrap();
+    client.create_hold("hold", "h", [("leg", 1)], Duration::from_secs(600)).await.unwrap();
+    let release = |request_id| client.release_hold("hold", "h").with_request_id(request_id);
+    assert_eq!(client.resolve("leg", "first").await.unwrap().status, WriteStatus::Cancelled);
+    assert_eq!(release("first").await.unwrap().status, WriteStatus::Cancelled);
+    assert_eq!(release("second").await.unwrap().status, WriteStatus::Applied);
+    assert_eq!(client.resolve("leg", "second").await.unwrap().status, WriteStatus::Applied);
+}
+
+/// An expected failure: the fingerprint of a request has the hold's ID as it was given.
+#[tokio::test]
+#[should_panic(expected = "the retry with the hold's UUID in upper case")]
+async fn confirmation_is_retried_with_the_uuid_of_its_hold_in_another_case() {
+    const HOLD_ID: &str = "6f1c2a9e-3b7d-4c58-9a10-d2e4f6a8b0c1";
+    let cluster = crate::common::start_cluster(1).await;
+    let client = crate::common::connect_client(&cluster, None).await;
+    client.put("leg", "10").await.unwrap();
+    client.create_hold("hold", HOLD_ID, [("leg", 1)], Duration::from_secs(600)).await.unwrap();
+    let confirm = |hold_id: String| client.confirm_hold("hold", hold_id).with_request_id("id");
+    for _ in 0..2 {
+        assert_eq!(confirm(HOLD_ID.into()).await.unwrap().status, WriteStatus::Applied);
+    }
+    let result = confirm(HOLD_ID.to_uppercase()).await;
+    let is_mismatch = matches!(result, Err(epochkv_client::Error::IdMismatch { .. }));
+    assert!(!is_mismatch, "the retry with the hold's UUID in upper case gets id_mismatch");
+    assert_eq!(result.unwrap().status, WriteStatus::Applied);
+}
+
 /// An expected failure: a release also stores its request ID on each counter.
 #[tokio::test]
 #[should_panic(expected = "the ID collides on the counter")]

@@ -342,3 +342,21 @@ fn retry_with_a_marked_lifetime_gets_the_record_of_version_5() {
     assert_eq!(transaction.operations[1].operation, LifetimeOperation::GetMarkedLifetime.into());
     assert_eq!(apply_item(&mut store, LogItem::Part(transaction.create_only_part())), outcome);
 }
+
+/// An expected failure: below cluster version 6, the record of a lifetime equals that of a value with the same bytes.
+#[test]
+#[should_panic(expected = "is_marked false")]
+fn resolve_omits_the_encoded_lifetime_in_a_record_of_version_5() {
+    for is_marked in [true, false] {
+        let mut store = Store::new(0);
+        let operations = [("a", create_add(1)), ("a", LifetimeOperation::GetLifetime.into())];
+        let mut transaction = create_transaction("id", operations);
+        if is_marked {
+            transaction.mark_lifetimes();
+        }
+        apply_item(&mut store, LogItem::Part(transaction.create_only_part()));
+        let resolution = apply_operation(&mut store, "id", Operation::Resolve).into_resolution();
+        let results = resolution.unwrap().decode_operation_results().unwrap();
+        assert_eq!(results[1].previous_value, None, "is_marked {is_marked}");
+    }
+}
