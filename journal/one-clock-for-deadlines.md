@@ -1,7 +1,7 @@
 # One clock for deadlines
 
 In 0.4.0 an origin's upper bound set a deadline, the time of request IDs reported it, a third time fired it, and [measurements](confirmed-durations.md) repaired it. Independent tests, by models, showed
-eleven bugs in the gaps between those, and the manual had five exceptions. `docs/internals/expiry.md` has the design that replaced the three times.
+eleven bugs in the gaps between those, and the manual had five exceptions. [Uncertain steps](uncertain-clock-steps.md) came later. `docs/internals/expiry.md` has the design that replaced the three times.
 
 ## Options
 

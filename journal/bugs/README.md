@@ -149,12 +149,13 @@ A state "at 0.3.0" has not been updated since that release;
 | Class | Bug | State |
 |---|---|---|
 | A | [A burst of deadlines expired a key early](expiry/burst-drops-measurement.md) | Fixed |
-| A | [A correction of the clocks while a node was down gave its keys a wrong time](expiry/clock-correction-during-restart.md) | Partly fixed |
+| A | [A correction of the clocks while a node was down gave its keys a wrong time](expiry/clock-correction-during-restart.md) | Fixed |
 | A | [A node that saw a clock step late reported wrong remaining times](expiry/step-seen-late-gives-wrong-time.md) | Fixed |
 | A | [A restart after a forward step of the clocks expired all earlier keys](expiry/restart-drops-unsettled-step.md) | Fixed after 0.4.0 |
 | A | [A restored key expired early after a suspension](expiry/restored-deadline-early.md) | Fixed |
 | A | [A script deleted its key by a wrong clock](expiry/script-uses-gateway-clock.md) | Fixed after 0.4.0 |
 | A | [A second step of the clocks expired all earlier keys](expiry/second-step-expires-keys.md) | Fixed after 0.4.0 |
+| A | [A starting member confirmed an expiry before it had resumed its logged step](expiry/starting-member-confirms-early-expiry.md) | Fixed |
 | A | [A suspension during an unsettled clock step added its length to remaining times](expiry/suspension-after-step-gives-wrong-time.md) | Partly fixed |
 | A | [After two forward steps, a restarted node reported too long a remaining time](expiry/merged-steps-give-wrong-time.md) | Fixed |
 | A | [An extension after a forward step of the clocks shortened its hold](expiry/unsettled-step-shortens-holds.md) | Fixed after 0.4.0 |
@@ -170,7 +171,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A lock from before a correction of fast clocks outlives its duration](expiry/lock-outlives-clock-correction.md) | Open |
 | B | [A restart extended a duration in later copies](expiry/restart-extends-copied-duration.md) | Partly fixed |
 | B | [A restarted node refused deadlines without the configuration log](expiry/restarted-node-refuses-deadlines.md) | Fixed |
-| B | [After a brief backward step of the clocks, earlier locks outlive their TTL](expiry/reverted-backward-step-delays-expiry.md) | Open |
+| B | [After a brief backward step of the clocks, earlier locks outlive their TTL](expiry/reverted-backward-step-delays-expiry.md) | Partly fixed |
 | B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
 | C | [A mass expiry failed bookings, and the expiries of a rush fell behind](expiry/hold-expiries-fail-bookings-or-lag.md) | Partly fixed after 0.4.0 |
 | C | [Single expiries disabled the pacing of a later mass expiry](expiry/single-expiries-disable-pacing.md) | Fixed after 0.4.0 |

@@ -143,11 +143,13 @@ pub async fn scan_ranges(node: &NodeHandle, memory: &ClientMemory, scan: Scan) -
 /// Converts the node's answer to a data request.
 pub fn encode_outcome(mut response: Response, generated_id: Bytes, node: &NodeHandle) -> Outcome {
     if let Some(deadline) = find_deadline_mut(&mut response) {
-        // A starting node has only its own clock, which may be wrong. Only reads return a deadline.
-        let Some(time) = node.find_deadline_time() else {
+        // The node may lack the other clocks, or the length of their step. Only reads return a deadline.
+        let Some(ttl_ms) =
+            node.find_deadline_time().and_then(|time| time.find_remaining_ms(*deadline))
+        else {
             return epochkv_node::Refusal::Unavailable.into();
         };
-        deadline.ttl_ms = time.get_remaining_ms(*deadline);
+        deadline.ttl_ms = ttl_ms;
     }
     match response {
         Response::Get(result) => Reply::Get(result).into(),
@@ -185,7 +187,7 @@ fn find_deadline_mut(response: &mut Response) -> Option<&mut Deadline> {
 
 #[cfg(test)]
 mod tests {
-    use epochkv_kv::DeadlineTime;
+    use epochkv_kv::{ClockStep, DeadlineTime};
 
     use super::*;
 
@@ -200,8 +202,16 @@ mod tests {
         let refusal = Outcome::from(epochkv_node::Refusal::Unavailable);
         assert_eq!(encode_read(expiring), refusal);
         assert_ne!(encode_read(Lifetime::Unlimited), refusal);
-        let time = DeadlineTime { start_ms: 1_000, passed_ms: None, steps: Vec::new() };
-        node.set_deadline_time(Some((time, 0)));
-        assert_ne!(encode_read(expiring), refusal);
+        for is_uncertain in [false, true] {
+            let step = ClockStep {
+                first_start_ms: 0,
+                last_start_ms: 1_000,
+                length_ms: 20_000,
+                is_uncertain,
+            };
+            let time = DeadlineTime { start_ms: 1_000, passed_ms: None, steps: vec![step] };
+            node.set_deadline_time(Some((time, 0)));
+            assert_eq!(encode_read(expiring) == refusal, is_uncertain);
+        }
     }
 }

@@ -662,14 +662,15 @@ impl NodeContext {
                 steps,
             } => {
                 if prober_boot == self.boot && probed_at_us <= now_us {
+                    let time = Time { monotonic_us, wall_ms };
                     self.deadline_clock.record_unsettled_steps(
                         &steps,
-                        wall_ms,
+                        (sender, boot),
                         probed_at_us,
+                        time,
                         now_us,
                     );
                     self.record_peer_time(sender, boot, monotonic_us);
-                    let time = Time { monotonic_us, wall_ms };
                     self.deadline_clock.record_answer((sender, boot), probed_at_us, time, now_us);
                 }
             }

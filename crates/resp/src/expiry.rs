@@ -57,7 +57,7 @@ impl TimeFormat {
     /// Returns `deadline` as it is at `time`, rounded to the nearest unit. Only a relative format needs `time`.
     pub fn format_deadline(self, deadline: Deadline, time: Option<&DeadlineTime>) -> Option<i64> {
         let time_ms =
-            if self.is_relative() { time?.get_remaining_ms(deadline) } else { deadline.unix_ms };
+            if self.is_relative() { time?.find_remaining_ms(deadline)? } else { deadline.unix_ms };
         Some((time_ms as i64 + self.get_unit_ms() / 2) / self.get_unit_ms())
     }
 }

@@ -65,7 +65,7 @@ impl ReadCommand {
                 Some(deadline) => format.format_deadline(deadline, time).map_or_else(
                     || {
                         Reply::from_error(
-                            "UNAVAILABLE the node has not read the other nodes' clocks yet; retry",
+                            "UNAVAILABLE the node cannot tell the remaining time from the nodes' clocks yet; retry",
                         )
                     },
                     Reply::Integer,

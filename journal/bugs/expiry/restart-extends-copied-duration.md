@@ -12,5 +12,5 @@ Found by a review, by a model. A replica restarted within 2 s of a write, a majo
 
 - Class: B
 - State: Partly fixed
-- Test: `restart_extends_no_duration_in_later_copies`, `late_write_delays_no_later_write_of_its_key`
+- Test: `restart_extends_no_duration_in_later_copies`, `late_write_delays_no_later_write_of_its_key`, and the expected failure `restart_extends_no_duration_in_immediate_copies`
 - Cost of the fix: One log record per replaced measurement.

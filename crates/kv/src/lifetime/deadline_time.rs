@@ -5,12 +5,16 @@ use serde::{Deserialize, Serialize};
 use super::{Deadline, TimeBounds};
 
 /// A forward step of most clocks that has not settled. The durations that have started before it keep the earlier time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClockStep {
+    /// The earliest start of those durations, as a Unix time. It is 0 unless the step reverts a backward one.
+    pub first_start_ms: u64,
     /// The latest start of those durations, as a Unix time.
     pub last_start_ms: u64,
     /// The present time minus the earlier time.
     pub length_ms: u64,
+    /// Whether `length_ms` is only an upper bound. That suffices for the timer, but not for a reply.
+    pub is_uncertain: bool,
 }
 
 /// What a node knows about the time of deadlines at one instant.
@@ -24,6 +28,12 @@ pub struct DeadlineTime {
     pub steps: Vec<ClockStep>,
 }
 
+impl ClockStep {
+    fn covers_deadline(&self, deadline: Deadline) -> bool {
+        (self.first_start_ms..=self.last_start_ms).contains(&deadline.get_start_ms())
+    }
+}
+
 impl Deadline {
     /// Returns the Unix time at which the duration has started.
     pub fn get_start_ms(self) -> u64 {
@@ -32,7 +42,7 @@ impl Deadline {
 
     /// Converts this deadline to the time after `steps`. The result starts after them, so that none applies twice.
     pub fn apply_steps(self, steps: &[ClockStep]) -> Self {
-        let later_steps = steps.iter().filter(|step| self.get_start_ms() <= step.last_start_ms);
+        let later_steps = steps.iter().filter(|step| step.covers_deadline(self));
         let Some(length_ms) = later_steps.clone().map(|step| step.length_ms).max() else {
             return self;
         };
@@ -49,11 +59,16 @@ impl DeadlineTime {
         Some(TimeBounds { earliest_ms: self.passed_ms?, latest_ms: self.start_ms })
     }
 
-    /// Returns [`Deadline::get_remaining_ms`] by the time at which `deadline` expires.
-    pub fn get_remaining_ms(&self, deadline: Deadline) -> u64 {
+    /// Returns [`Deadline::get_remaining_ms`] by the time at which `deadline` expires, unless an uncertain step decides it.
+    pub fn find_remaining_ms(&self, deadline: Deadline) -> Option<u64> {
+        let later_steps = self.steps.iter().filter(|step| step.covers_deadline(deadline));
+        let longest_step = later_steps.max_by_key(|step| (step.length_ms, !step.is_uncertain));
+        if longest_step.is_some_and(|step| step.is_uncertain) {
+            return None;
+        }
         // After a partial revert, the start that `apply_steps` gives can be in the future, so it must not limit the result.
         let unix_ms = deadline.apply_steps(&self.steps).unix_ms;
-        Deadline { unix_ms, ..deadline }.get_remaining_ms(self.start_ms)
+        Some(Deadline { unix_ms, ..deadline }.get_remaining_ms(self.start_ms))
     }
 
     /// Returns the time `elapsed_ms` later.
@@ -69,7 +84,8 @@ mod tests {
 
     #[test]
     fn step_applies_once_to_a_duration_that_is_older_than_its_length() {
-        let steps = [ClockStep { last_start_ms: 500_000, length_ms: 20_000 }];
+        let steps =
+            [ClockStep { last_start_ms: 500_000, length_ms: 20_000, ..ClockStep::default() }];
         let converted = Deadline { unix_ms: 900_000, ttl_ms: 800_000 }.apply_steps(&steps);
         assert_eq!(converted.get_remaining_ms(520_000), 400_000);
         assert_eq!(converted.apply_steps(&steps), converted);

@@ -30,6 +30,10 @@ const TOLERANCE_MS: i64 = 50;
 const MAX_JITTER_MS: u64 = 2 * MAX_ROUND_TRIP_MS as u64;
 /// The time after the first probes for which readings that contradict each other wait for further ones.
 const FIRST_ROUND_DURATION_US: u64 = 750_000;
+/// A time service changes the rate of a monotonic clock by at most one part in this many.
+const MAX_SLEW_DIVISOR: i64 = 10;
+/// The time for which a step waits for a peer whose monotonic clock can show that it is a pause.
+const PAUSE_CHECK_TIMEOUT_US: u64 = 2 * PROBE_INTERVAL_US;
 
 /// One reading of a peer's clocks. Each offset is a time of the peer minus the own monotonic time.
 #[derive(Clone, Debug)]
@@ -44,10 +48,12 @@ pub(crate) struct Reading {
     pub max_monotonic_offset_ms: i64,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct StoredReading {
     reading: Reading,
     is_probed: bool,
+    /// The `requested_at_us` of the first reading of this boot of the peer. Its monotonic clock shows only later pauses.
+    known_since_us: u64,
     /// The time for which the own monotonic clock was stopped since the reading, by another node's monotonic clock.
     pause_ms: i64,
 }
@@ -68,10 +74,32 @@ struct SteadyOffset {
     read_at_ms: i64,
     /// The monotonic time of the first later offset that differs by over [`MAX_JITTER_MS`].
     changed_at_us: Option<u64>,
+    /// See [`Estimate::is_agreed`]. Otherwise it can be the offset of one slow clock.
+    is_agreed: bool,
+}
+
+/// The latest backward step of most clocks. A forward step that only reverts it needs no earlier time for older durations.
+#[derive(Clone, Copy, Debug)]
+struct BackwardStep {
+    /// The lowest offset that a duration from before the step has.
+    previous_offset_ms: i64,
+    /// The earliest start of a duration since the step.
+    first_start_ms: u64,
+    settled_at_us: u64,
+}
+
+/// Whether the peers' monotonic clocks would have shown a pause since the readings of a [`SteadyOffset`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum PauseCheck {
+    Complete,
+    /// Only peers that have started meanwhile have answered so far.
+    Pending,
+    /// No other peer has answered within [`PAUSE_CHECK_TIMEOUT_US`].
+    Impossible,
 }
 
 /// What a tick tells a [`DeadlineClock`] about the cluster.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ClockSources {
     /// The other nodes whose clocks count.
     pub nodes: Vec<NodeId>,
@@ -84,7 +112,7 @@ pub(crate) struct ClockSources {
     pub settling_ms: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct DeadlineClock {
     /// `None` until the node has joined a cluster.
     sources: Option<ClockSources>,
@@ -99,6 +127,8 @@ pub(crate) struct DeadlineClock {
     is_decided: bool,
     /// Whether too few clocks have reported to repeat `estimate`.
     is_outdated: bool,
+    /// See [`Self::is_step_pending`]. The node gives no time meanwhile.
+    has_pending_step: bool,
     last_majority: Option<Estimate>,
     /// The same from before the first probes. It counts if those reach no majority.
     gossip_majority: Option<Estimate>,
@@ -116,6 +146,8 @@ pub(crate) struct DeadlineClock {
     first_time: Option<Time>,
     /// The highest start of a duration before the last step of most clocks.
     last_start_ms: u64,
+    /// `None` after a gap in the readings or a pause, in which durations can have started at any time.
+    backward_step: Option<BackwardStep>,
     earlier_times: EarlierTimes,
     /// The steps that an earlier boot has saved, until a majority's time shows whether they last.
     restored_steps: Vec<SavedStep>,
@@ -127,10 +159,23 @@ fn add_offset(now_us: u64, offset_ms: i64) -> u64 {
     (now_us / 1000).saturating_add_signed(offset_ms)
 }
 
+/// Returns the earliest start of a duration after a step to `offset_ms`, which other nodes can have seen earlier.
+fn get_first_start_ms(now_us: u64, offset_ms: i64) -> u64 {
+    add_offset(now_us, offset_ms).saturating_sub(STEP_DURATION_MS)
+}
+
 impl Estimate {
     /// With silent nodes, one fast clock can set the present offset, and would extend a deadline by its error.
     fn is_agreed(self) -> bool {
         self.present_offset_ms <= self.passed_offset_ms.saturating_add(MAX_DRIFT_MS)
+    }
+}
+
+impl SteadyOffset {
+    /// Returns the distance to `offset_ms`, which can be from before or after a pause of `pause_ms`.
+    fn get_change_ms(self, offset_ms: i64, pause_ms: i64) -> u64 {
+        let resumed_offset_ms = self.offset_ms.saturating_add(pause_ms);
+        offset_ms.abs_diff(resumed_offset_ms).min(offset_ms.abs_diff(self.offset_ms))
     }
 }
 
@@ -190,14 +235,17 @@ impl DeadlineClock {
         };
         let offset_ms = (sent_at_us / 1000) as i64 - (now_us / 1000) as i64;
         let added_ms = offset_ms - reading.max_monotonic_offset_ms - pause_ms;
-        let has_pause = reading.boot == boot
-            && added_ms > TOLERANCE_MS
-            && now_us <= reading.received_at_us + MAX_READING_AGE_US;
+        let outdated_ms = now_us.saturating_sub(reading.received_at_us + MAX_READING_AGE_US) / 1000;
+        // The clocks drift apart during an isolation, but no pause as long as a step may pass for that.
+        let drift_ms =
+            (outdated_ms as i64 / MAX_SLEW_DIVISOR).min(MAX_DRIFT_MS - MAX_JITTER_MS as i64);
+        let has_pause = reading.boot == boot && added_ms > TOLERANCE_MS + drift_ms;
         if has_pause {
-            self.last_pause = (pause_ms + added_ms, now_us);
+            self.last_pause = (added_ms + if outdated_ms == 0 { *pause_ms } else { 0 }, now_us);
             self.readings.values_mut().for_each(|stored| stored.pause_ms += added_ms);
             self.steady_offset.iter_mut().for_each(|steady| steady.read_at_ms -= added_ms);
-            self.earlier_times.mark_interrupted();
+            self.earlier_times.limit_reliability(StepOrigin::Suspended);
+            self.backward_step = None;
             (self.disturbed_at_us, self.needs_probe) = (now_us, true);
             self.update_estimate(now_us);
         }
@@ -248,34 +296,46 @@ impl DeadlineClock {
         self.update_estimate(now_us);
     }
 
-    /// Takes the `steps` in the answer to the probe from `probed_at_us`, with the peer's `wall_ms`. An unknown one counts
-    /// if it has preceded this boot's first time, or is within a gap in the readings.
+    /// Takes the `steps` in an answer, before its [`Self::record_answer`]. An unknown one counts if it has preceded this
+    /// boot's first time, or is within a gap in the readings.
     pub fn record_unsettled_steps(
         &mut self,
         steps: &[UnsettledStep],
-        wall_ms: u64,
+        (node, boot): (NodeId, BootId),
         probed_at_us: u64,
+        time: Time,
         now_us: u64,
     ) {
         let now_ms = (now_us / 1000) as i64;
         self.detect_gap(now_us);
         let is_delayed = now_us.saturating_sub(probed_at_us) / 1000 > MAX_ROUND_TRIP_MS as u64
             || probed_at_us < self.last_pause.1;
-        // A peer whose wall clock is behind may have been suspended, and not know it yet.
+        // A peer may have been suspended, and not know it yet, if it was silent or one of its clocks is behind.
+        let max_monotonic_offset_ms =
+            (time.monotonic_us / 1000) as i64 - (probed_at_us / 1000) as i64;
+        let has_run = self.readings.get(&node).is_some_and(|stored| {
+            stored.is_probed
+                && stored.is_recent(now_us)
+                && stored.reading.boot == boot
+                && stored.reading.max_monotonic_offset_ms
+                    <= max_monotonic_offset_ms + MAX_ROUND_TRIP_MS
+        });
         let offset_ms =
             self.estimate.map(|estimate| estimate.present_offset_ms).or(self.own_offset_ms);
         let is_behind = offset_ms.is_some_and(|offset_ms| {
-            wall_ms.saturating_add(MAX_ROUND_TRIP_MS as u64) < add_offset(probed_at_us, offset_ms)
+            time.wall_ms.saturating_add(MAX_ROUND_TRIP_MS as u64)
+                < add_offset(probed_at_us, offset_ms)
         });
         let records = steps.iter().map(|step| EarlierTime {
             stepped_at_ms: step.stepped_at_ms,
             gap_ms: step.gap_ms,
+            first_start_ms: step.first_start_ms,
             last_start_ms: step.last_start_ms,
             offset_ms: (step.earlier_ms as i64).wrapping_sub(now_ms),
             settled_at_us: probed_at_us.saturating_add(step.settling_ms.saturating_mul(1000)),
             origin: match is_delayed {
                 true => StepOrigin::Estimated { at_ms: now_ms },
-                false => step.origin.add_offset(now_ms).add_interruption(is_behind),
+                false => step.origin.add_offset(now_ms).add_suspension(is_behind || !has_run),
             },
         });
         let settling_ms = self.sources.as_ref().map_or(0, |sources| sources.settling_ms);
@@ -303,8 +363,8 @@ impl DeadlineClock {
 
     /// Resumes the restored steps. Within one boot of the kernel, the monotonic clock has kept the earlier time.
     ///
-    /// After a reboot the downtime is unknown. A step then counts as reverted if the clocks agree on a time before its
-    /// record, and otherwise as unchanged until a peer reports it.
+    /// After a reboot the downtime is unknown, so a step gets a lower bound until a peer reports it. It counts as unchanged
+    /// if the clocks have reached the time of its record. Otherwise they were corrected, perhaps in part, and no downtime counts.
     fn resume_steps(&mut self, estimate: Estimate, now_us: u64) {
         let passed_ms = add_offset(now_us, estimate.passed_offset_ms);
         let mut records = Vec::new();
@@ -312,12 +372,18 @@ impl DeadlineClock {
             let has_same_clock = self.kernel_boot_hash.is_some()
                 && self.kernel_boot_hash == step.kernel_boot_hash
                 && step.saved_at_us <= now_us;
+            let estimated = StepOrigin::Estimated { at_ms: (now_us / 1000) as i64 };
+            let earlier_ms =
+                step.saved_at_ms.saturating_add_signed(step.length_ms.saturating_neg());
             let (unix_ms, monotonic_us, origin) = if has_same_clock {
                 (step.saved_at_ms, step.saved_at_us, step.origin.max(StepOrigin::Resumed))
             } else if passed_ms.saturating_add(MAX_DRIFT_MS as u64 / 2) >= step.saved_at_ms {
                 // The saved time can be high by the error of the readings, but never by half of a step.
-                (passed_ms, now_us, StepOrigin::Estimated { at_ms: (now_us / 1000) as i64 })
+                (passed_ms, now_us, estimated)
+            } else if passed_ms > earlier_ms.saturating_add(MAX_DRIFT_MS as u64) {
+                (step.saved_at_ms, now_us, estimated)
             } else {
+                // The error that can remain is too small for a step.
                 self.restored_steps.extend((!estimate.is_agreed()).then_some(step));
                 continue;
             };
@@ -325,6 +391,7 @@ impl DeadlineClock {
             let record = EarlierTime {
                 stepped_at_ms: step.stepped_at_ms,
                 gap_ms: step.gap_ms,
+                first_start_ms: step.first_start_ms,
                 last_start_ms: step.last_start_ms,
                 offset_ms: (unix_ms.saturating_add_signed(step.length_ms.saturating_neg()) as i64)
                     .wrapping_sub((monotonic_us / 1000) as i64),
@@ -343,7 +410,12 @@ impl DeadlineClock {
                 || (is_probed && !stored.is_probed)
         });
         if is_newer && reading.requested_at_us >= self.last_pause.1 {
-            self.readings.insert(node, StoredReading { reading, is_probed, pause_ms: 0 });
+            let previous =
+                self.readings.get(&node).filter(|stored| stored.reading.boot == reading.boot);
+            let known_since_us =
+                previous.map_or(reading.requested_at_us, |stored| stored.known_since_us);
+            self.readings
+                .insert(node, StoredReading { reading, is_probed, known_since_us, pause_ms: 0 });
         }
     }
 
@@ -393,11 +465,11 @@ impl DeadlineClock {
         let start_ms = match &self.last_gap_ms {
             Some(gap_ms) if read_at_ms <= *gap_ms.end() => read_at_ms.min(*gap_ms.start()),
             _ => {
-                self.earlier_times.mark_interrupted();
+                self.earlier_times.limit_reliability(StepOrigin::Interrupted);
                 read_at_ms
             }
         };
-        self.last_gap_ms = Some(start_ms..=now_ms);
+        (self.last_gap_ms, self.backward_step) = (Some(start_ms..=now_ms), None);
         now_ms.abs_diff(read_at_ms)
     }
 
@@ -453,6 +525,11 @@ impl DeadlineClock {
             estimate.passed_offset_ms = estimate.passed_offset_ms.min(last.passed_offset_ms);
             estimate.present_offset_ms = estimate.present_offset_ms.max(last.present_offset_ms);
         }
+        self.has_pending_step = self.is_step_pending(estimate, now_us);
+        if self.has_pending_step {
+            self.is_outdated = true;
+            return;
+        }
         let limit_ms = estimate.present_offset_ms.saturating_add(self.get_transit_ms());
         let confirming = readings.iter().filter(|stored| stored.get_min_offset_ms() <= limit_ms);
         let mut times_us = Vec::from_iter(confirming.map(|stored| stored.reading.requested_at_us));
@@ -477,6 +554,41 @@ impl DeadlineClock {
         }
     }
 
+    /// Returns the length of a pause that `steady` does not include.
+    fn find_pause_since(&self, steady: SteadyOffset) -> Option<i64> {
+        let (pause_ms, detected_at_us) = self.last_pause;
+        (steady.read_at_ms < (detected_at_us / 1000) as i64).then_some(pause_ms)
+    }
+
+    fn get_pause_check(&self, steady: SteadyOffset, now_us: u64) -> PauseCheck {
+        let (new_boots, old_boots): (Vec<_>, Vec<_>) = (self.readings.values())
+            .filter(|stored| stored.is_recent(now_us))
+            .partition(|stored| (stored.known_since_us / 1000) as i64 > steady.read_at_ms);
+        let last_old_us = old_boots.iter().map(|stored| stored.reading.requested_at_us).max();
+        match new_boots.iter().map(|stored| stored.known_since_us).min() {
+            first_new_us if first_new_us <= last_old_us => PauseCheck::Complete,
+            Some(since_us) if now_us < since_us + PAUSE_CHECK_TIMEOUT_US => PauseCheck::Pending,
+            _ => PauseCheck::Impossible,
+        }
+    }
+
+    /// Returns whether further readings can still turn `estimate` from a step into a pause, or into a longer step.
+    fn is_step_pending(&self, estimate: Estimate, now_us: u64) -> bool {
+        let Some(steady) = self.steady_offset else { return false };
+        let pause_ms = self.find_pause_since(steady);
+        let change_ms = steady.get_change_ms(estimate.passed_offset_ms, pause_ms.unwrap_or(0));
+        if pause_ms.is_none() {
+            return change_ms > MAX_DRIFT_MS as u64
+                && self.get_pause_check(steady, now_us) == PauseCheck::Pending;
+        }
+        // The readings from before a pause are behind, and so is the own wall clock until its correction.
+        let precedes_pause =
+            |stored: &StoredReading| stored.is_recent(now_us) && stored.pause_ms > 0;
+        now_us <= self.last_pause.1 + 2 * MAX_READING_AGE_US
+            && (!estimate.is_agreed()
+                || (change_ms > MAX_JITTER_MS && self.readings.values().any(precedes_pause)))
+    }
+
     /// Compares the passed offset, which is at most `max_offset_ms` with exact readings, with `steady_offset`.
     fn update_steady_offset(
         &mut self,
@@ -487,7 +599,16 @@ impl DeadlineClock {
     ) {
         let offset_ms = estimate.passed_offset_ms;
         let read_at_ms = (self.confirmed_since_us / 1000) as i64;
-        let next = SteadyOffset { offset_ms, read_at_ms, changed_at_us: None };
+        let next = SteadyOffset {
+            offset_ms,
+            read_at_ms,
+            changed_at_us: None,
+            is_agreed: estimate.is_agreed(),
+        };
+        let pause_ms = self.steady_offset.and_then(|steady| self.find_pause_since(steady));
+        if let Some(step) = &mut self.backward_step {
+            step.first_start_ms = step.first_start_ms.min(get_first_start_ms(now_us, offset_ms));
+        }
         let Some(steady) = &mut self.steady_offset else {
             self.steady_offset = estimate.is_agreed().then_some(next);
             return;
@@ -496,49 +617,87 @@ impl DeadlineClock {
         if !estimate.is_agreed() && offset_ms <= steady.offset_ms {
             return;
         }
-        let (pause_ms, detected_at_us) = self.last_pause;
-        // An offset from after the pause already includes it.
-        let has_pause = now_us <= detected_at_us + 2 * MAX_READING_AGE_US
-            && steady.read_at_ms < (detected_at_us / 1000) as i64;
-        let previous_ms = steady.offset_ms.saturating_add(if has_pause { pause_ms } else { 0 });
-        let change_ms = offset_ms.abs_diff(previous_ms).min(offset_ms.abs_diff(steady.offset_ms));
+        let (has_pause, pause_ms) = (pause_ms.is_some(), pause_ms.unwrap_or(0));
+        let previous_ms = steady.offset_ms.saturating_add(pause_ms);
+        let change_ms = steady.get_change_ms(offset_ms, pause_ms);
         let is_precise = max_offset_ms.abs_diff(offset_ms) <= MAX_JITTER_MS;
         // The readings from before a pause look like a backward step.
-        if change_ms > MAX_DRIFT_MS as u64 && (offset_ms > previous_ms || is_precise || !has_pause)
-        {
-            *steady = next;
-            self.record_step(previous_ms, offset_ms, gap_ms, now_us);
-        } else if is_precise
+        let is_step = change_ms > MAX_DRIFT_MS as u64
+            && (offset_ms > previous_ms || is_precise || !has_pause);
+        let is_drift = !is_step
+            && is_precise
             && (change_ms <= MAX_JITTER_MS
                 // One clock between the old and the new time splits a step into changes below `MAX_DRIFT_MS`.
-                || now_us >= *steady.changed_at_us.get_or_insert(now_us) + STEP_DURATION_MS * 1000)
+                || now_us >= *steady.changed_at_us.get_or_insert(now_us) + STEP_DURATION_MS * 1000);
+        if !(is_step || is_drift) {
+            return;
+        }
+        let previous = std::mem::replace(steady, next);
+        if is_step {
+            let origin = if gap_ms > 0 { StepOrigin::Interrupted } else { StepOrigin::Observed };
+            self.record_step(
+                previous_ms,
+                offset_ms,
+                gap_ms,
+                origin.add_suspension(!previous.is_agreed),
+                now_us,
+            );
+        }
+        if change_ms > MAX_JITTER_MS
+            && !has_pause
+            && self.get_pause_check(previous, now_us) == PauseCheck::Impossible
         {
-            *steady = next;
+            self.earlier_times.limit_reliability(StepOrigin::Suspended);
+            self.last_gap_ms = Some(i64::MIN..=(now_us / 1000) as i64);
+            self.backward_step = None;
         }
     }
 
     /// Takes a step of the offset that a majority of the clocks has reached, after `gap_ms` without readings.
-    fn record_step(&mut self, previous_ms: i64, offset_ms: i64, gap_ms: u64, now_us: u64) {
+    fn record_step(
+        &mut self,
+        previous_ms: i64,
+        offset_ms: i64,
+        gap_ms: u64,
+        origin: StepOrigin,
+        now_us: u64,
+    ) {
         let previous_start_ms = add_offset(now_us, previous_ms).saturating_add(STEP_DURATION_MS);
         self.last_start_ms = self.last_start_ms.max(previous_start_ms);
-        if offset_ms > previous_ms
-            && let Some(sources) = &self.sources
-        {
-            // After a backward step, the starts of earlier durations can overlap those of the new ones.
-            let first_start_ms = add_offset(now_us, offset_ms).saturating_sub(STEP_DURATION_MS);
+        let settling_ms = self.sources.as_ref().map_or(0, |sources| sources.settling_ms);
+        let settled_at_us = now_us.saturating_add(settling_ms.saturating_mul(1000));
+        let next_start_ms = get_first_start_ms(now_us, offset_ms);
+        if offset_ms > previous_ms {
+            let reverted_step = self.backward_step.filter(|step| {
+                now_us < step.settled_at_us
+                    && offset_ms <= step.previous_offset_ms.saturating_add(MAX_ROUND_TRIP_MS)
+            });
+            let (first_start_ms, last_start_ms) = match reverted_step {
+                Some(step) => (step.first_start_ms, previous_start_ms),
+                None => (0, self.last_start_ms),
+            };
             let record = EarlierTime {
                 stepped_at_ms: add_offset(now_us, previous_ms),
                 gap_ms,
-                last_start_ms: self.last_start_ms.min(first_start_ms),
+                first_start_ms,
+                // After a backward step, the starts of earlier durations can overlap those of the new ones.
+                last_start_ms: last_start_ms.min(next_start_ms),
                 offset_ms: previous_ms,
-                settled_at_us: now_us.saturating_add(sources.settling_ms.saturating_mul(1000)),
-                origin: if gap_ms > 0 { StepOrigin::Interrupted } else { StepOrigin::Observed },
+                settled_at_us,
+                origin,
             };
             match gap_ms {
                 0 => self.earlier_times.add_time(record),
                 // The peers can have reported the steps in the gap already.
                 _ => self.earlier_times.merge_records(vec![record], |_| true),
             }
+        } else if gap_ms == 0 {
+            let offsets_ms = self.earlier_times.iter_times().map(|time| time.offset_ms);
+            self.backward_step = Some(BackwardStep {
+                previous_offset_ms: offsets_ms.fold(previous_ms, i64::min),
+                first_start_ms: next_start_ms,
+                settled_at_us,
+            });
         }
     }
 }
@@ -553,7 +712,8 @@ impl DeadlineClock {
     }
 
     fn find_agreed_estimate(&self) -> Option<Estimate> {
-        self.estimate.filter(|estimate| self.is_decided && estimate.is_agreed())
+        let estimate = self.estimate.filter(|_| !self.has_pending_step);
+        estimate.filter(|estimate| self.is_decided && estimate.is_agreed())
     }
 
     /// Returns [`TimeBounds::latest_ms`]. While the clocks disagree, it follows the passed time, by which keys expire.
@@ -566,9 +726,26 @@ impl DeadlineClock {
         add_offset(now_us, offset_ms.saturating_add(self.get_transit_ms()))
     }
 
+    /// Returns whether the node has signs of a step that [`Self::list_steps`] cannot include yet.
+    fn lacks_steps(&self) -> bool {
+        self.has_pending_step || !(self.is_decided || self.restored_steps.is_empty())
+    }
+
+    /// Returns for how long the unsettled steps keep this member from confirming the expiry of `deadline`, once it knows.
+    /// The asking node may have started after a step, and lack the earlier time.
+    pub fn find_step_delay_ms(&self, deadline: Deadline, now_us: u64) -> Option<u64> {
+        if self.lacks_steps() {
+            return None;
+        }
+        if deadline.apply_steps(&self.list_steps()) == deadline {
+            return Some(0);
+        }
+        Some(deadline.unix_ms.saturating_sub(self.find_passed_ms_for(deadline, now_us)?))
+    }
+
     /// Returns the time for replies and scripts, by the best readings that the node has.
     pub fn find_deadline_time(&self, now_us: u64) -> Option<DeadlineTime> {
-        if !(self.is_decided || self.restored_steps.is_empty()) {
+        if self.lacks_steps() {
             return None;
         }
         Some(DeadlineTime {
@@ -582,7 +759,12 @@ impl DeadlineClock {
     pub fn list_steps(&self) -> Vec<ClockStep> {
         let steps = self.earlier_times.iter_times().filter_map(|time| {
             let length_ms = self.estimate?.passed_offset_ms.saturating_sub(time.offset_ms);
-            let step = ClockStep { last_start_ms: time.last_start_ms, length_ms: length_ms as u64 };
+            let step = ClockStep {
+                first_start_ms: time.first_start_ms,
+                last_start_ms: time.last_start_ms,
+                length_ms: length_ms as u64,
+                is_uncertain: time.is_uncertain(),
+            };
             (length_ms > MAX_ROUND_TRIP_MS).then_some(step)
         });
         steps.collect()
@@ -602,6 +784,7 @@ impl DeadlineClock {
             SavedStep {
                 stepped_at_ms: time.stepped_at_ms,
                 gap_ms: time.gap_ms,
+                first_start_ms: time.first_start_ms,
                 last_start_ms: time.last_start_ms,
                 length_ms: estimate.passed_offset_ms.saturating_sub(time.offset_ms),
                 saved_at_ms,
@@ -615,7 +798,13 @@ impl DeadlineClock {
             && steps.iter().zip(saved_steps).all(|(step, saved)| {
                 // A length that is too short would end a duration early. The other bound ignores the jitter of the readings.
                 let excess_ms = saved.length_ms.saturating_sub(step.length_ms);
-                step.last_start_ms == saved.last_start_ms
+                // A suspension changes the offset from the monotonic clock, and leaves the length.
+                let get_offset_ms = |step: &SavedStep| {
+                    step.saved_at_ms.wrapping_sub(step.saved_at_us / 1000) as i64
+                };
+                get_offset_ms(step).abs_diff(get_offset_ms(saved)) <= MAX_JITTER_MS
+                    && step.first_start_ms == saved.first_start_ms
+                    && step.last_start_ms == saved.last_start_ms
                     && step.origin == saved.origin
                     && step.kernel_boot_hash == saved.kernel_boot_hash
                     && (-TOLERANCE_MS..=MAX_ROUND_TRIP_MS).contains(&excess_ms)
@@ -626,17 +815,18 @@ impl DeadlineClock {
     /// Returns the steps for the answer to a probe, also the reverted ones.
     pub fn list_unsettled_steps(&self, now_us: u64) -> Vec<UnsettledStep> {
         // Until new readings arrive, a step of the own wall clock may be its correction after a suspension.
-        let is_disturbed = !self.is_confirmed_since(self.disturbed_at_us);
+        let is_disturbed = !self.is_confirmed_since(self.disturbed_at_us)
+            || self
+                .steady_offset
+                .is_some_and(|steady| self.get_pause_check(steady, now_us) != PauseCheck::Complete);
         let steps = self.earlier_times.iter_times().map(|time| UnsettledStep {
             stepped_at_ms: time.stepped_at_ms,
             gap_ms: time.gap_ms,
+            first_start_ms: time.first_start_ms,
             last_start_ms: time.last_start_ms,
             earlier_ms: add_offset(now_us, time.offset_ms),
             settling_ms: time.settled_at_us.saturating_sub(now_us) / 1000,
-            origin: time
-                .origin
-                .add_offset(-((now_us / 1000) as i64))
-                .add_interruption(is_disturbed),
+            origin: time.origin.add_offset(-((now_us / 1000) as i64)).add_suspension(is_disturbed),
         });
         steps.collect()
     }
@@ -675,7 +865,7 @@ impl DeadlineClock {
 
     /// Like [`Self::find_passed_ms`], without a forward step since the start of `deadline` that has not settled.
     pub fn find_passed_ms_for(&self, deadline: Deadline, now_us: u64) -> Option<u64> {
-        self.find_lowest_time_ms(|time| deadline.get_start_ms() <= time.last_start_ms, now_us)
+        self.find_lowest_time_ms(|time| time.covers_start(deadline.get_start_ms()), now_us)
     }
 
     /// Like [`Self::find_passed_ms`], without any forward step that has not settled.
@@ -696,177 +886,5 @@ impl DeadlineClock {
 
 #[cfg(test)]
 mod schedule_tests;
-
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    const UNIX_MS: u64 = 1_800_000_000_000;
-    const DEADLINE: Deadline = Deadline { unix_ms: UNIX_MS + 300_000, ttl_ms: 300_000 };
-
-    /// Runs a tick and a round of probes at `now_ms`. The errors are those of the own clock, and of the peers that answer.
-    fn read_clocks(clock: &mut DeadlineClock, now_ms: u64, errors_ms: &[u64]) -> DeadlineTime {
-        let now_us = now_ms * 1000;
-        let get_time =
-            |error_ms| Time { monotonic_us: now_us, wall_ms: UNIX_MS + now_ms + error_ms };
-        let sources = ClockSources {
-            nodes: vec![NodeId(1), NodeId(2)],
-            supports_probes: true,
-            min_quorum_size: 2,
-            round_trip_us: 0,
-            settling_ms: 600_000,
-        };
-        clock.record_own_time(get_time(errors_ms[0]));
-        clock.set_sources(sources, now_us);
-        clock.request_time(now_us);
-        for (node, &error_ms) in (1..).zip(&errors_ms[1..]) {
-            clock.record_answer((NodeId(node), BootId(1)), now_us, get_time(error_ms), now_us);
-        }
-        clock.find_deadline_time(now_us).unwrap()
-    }
-
-    #[test]
-    fn fast_clock_in_a_bare_majority_changes_no_remaining_time() {
-        for errors_ms in [[0, 600_000], [600_000, 0]] {
-            let mut clock = DeadlineClock::default();
-            read_clocks(&mut clock, 1_000, &[0, 0, 0]);
-            let time = read_clocks(&mut clock, 10_000, &errors_ms);
-            assert_eq!((time.get_remaining_ms(DEADLINE), time.passed_ms), (289_999, None));
-        }
-    }
-
-    #[test]
-    fn remaining_time_omits_a_step_until_it_has_settled() {
-        let mut clock = DeadlineClock::default();
-        read_clocks(&mut clock, 1_000, &[0; 3]);
-        read_clocks(&mut clock, 2_000, &[600_000; 3]);
-        let time = read_clocks(&mut clock, 3_000, &[600_000; 3]);
-        let later = Deadline { unix_ms: DEADLINE.unix_ms + 602_000, ..DEADLINE };
-        assert_eq!(
-            [DEADLINE, later].map(|deadline| time.get_remaining_ms(deadline)),
-            [296_999, 298_999]
-        );
-        assert_eq!(read_clocks(&mut clock, 603_000, &[600_000; 3]).steps, []);
-    }
-
-    /// Returns a clock that has seen a forward step of `step_ms` at 2 s.
-    fn create_stepped_clock(step_ms: u64) -> DeadlineClock {
-        let mut clock = DeadlineClock::default();
-        clock.set_kernel_boot_id("first");
-        read_clocks(&mut clock, 1_000, &[0; 3]);
-        read_clocks(&mut clock, 2_000, &[step_ms; 3]);
-        clock
-    }
-
-    /// Returns the clock of a process that starts with `kernel_boot_id`, and with the steps that `clock` has saved at 2 s.
-    fn restart_clock(clock: &DeadlineClock, kernel_boot_id: &str) -> DeadlineClock {
-        let mut restarted = DeadlineClock::default();
-        restarted.restore_steps(&clock.find_steps_to_save(&[], 2_000_000).unwrap());
-        restarted.set_kernel_boot_id(kernel_boot_id);
-        restarted
-    }
-
-    /// Asserts that [`DEADLINE`] has its true remaining time at 40 s, while all clocks are ahead by `error_ms`.
-    fn assert_true_remaining_time(clock: &mut DeadlineClock, error_ms: u64) {
-        let remaining_ms = read_clocks(clock, 40_000, &[error_ms; 3]).get_remaining_ms(DEADLINE);
-        assert_eq!(remaining_ms, 259_999, "wrong remaining time at an error of {error_ms} ms");
-    }
-
-    #[test]
-    fn remaining_time_ignores_each_change_of_a_step_during_a_restart() {
-        for (step_ms, error_ms) in [
-            (20_000, 0),
-            (20_000, 20_000),
-            (20_000, 90_000),
-            (3_600_000, 0),
-            (3_600_000, 600_000),
-            (3_600_000, 3_540_000),
-        ] {
-            let mut clock = restart_clock(&create_stepped_clock(step_ms), "first");
-            assert_true_remaining_time(&mut clock, error_ms);
-        }
-    }
-
-    #[test]
-    fn peer_that_has_seen_a_revert_ends_the_step_of_a_rebooted_node() {
-        let mut peer = create_stepped_clock(20_000);
-        let mut clock = restart_clock(&peer, "second");
-        read_clocks(&mut peer, 39_000, &[0; 3]);
-        read_clocks(&mut clock, 39_000, &[0; 3]);
-        report_step(&peer, &mut clock);
-        assert_true_remaining_time(&mut clock, 0);
-    }
-
-    /// Returns a peer that has seen steps to 18 s at 2 s and to 36 s at 6 s, and a node that has rebooted with the steps
-    /// from `saved_at_ms`. Both have read an error of `error_ms` at 39 s.
-    fn reboot_during_two_steps(saved_at_ms: u64, error_ms: u64) -> [DeadlineClock; 2] {
-        let (mut peer, mut clock) = (create_stepped_clock(18_000), DeadlineClock::default());
-        for (now_ms, step_ms) in [(2_000, 18_000), (6_000, 36_000)] {
-            read_clocks(&mut peer, now_ms, &[step_ms; 3]);
-            if now_ms == saved_at_ms {
-                clock.restore_steps(&peer.find_steps_to_save(&[], now_ms * 1000).unwrap());
-            }
-        }
-        read_clocks(&mut peer, 39_000, &[error_ms; 3]);
-        read_clocks(&mut clock, 39_000, &[error_ms; 3]);
-        [peer, clock]
-    }
-
-    /// Passes the steps that `peer` reports at 39 s to `clock`.
-    fn report_step(peer: &DeadlineClock, clock: &mut DeadlineClock) {
-        let now_us = 39_000_000;
-        clock.record_unsettled_steps(
-            &peer.list_unsettled_steps(now_us),
-            peer.find_present_ms(now_us).unwrap(),
-            now_us,
-            now_us,
-        );
-    }
-
-    #[test]
-    fn peer_that_has_seen_a_revert_ends_two_steps_of_a_rebooted_node() {
-        for error_ms in [0, 18_000, 36_000] {
-            let [peer, mut clock] = reboot_during_two_steps(6_000, error_ms);
-            report_step(&peer, &mut clock);
-            assert_true_remaining_time(&mut clock, error_ms);
-        }
-    }
-
-    #[test]
-    fn peer_that_lacks_the_first_step_does_not_end_it_on_a_rebooted_node() {
-        for error_ms in [18_000, 36_000] {
-            let [peer, mut clock] = reboot_during_two_steps(6_000, error_ms);
-            report_step(&peer, &mut clock);
-            let now_us = 39_000_000;
-            clock.record_unsettled_steps(
-                &peer.list_unsettled_steps(now_us)[1..],
-                peer.find_present_ms(now_us).unwrap(),
-                now_us,
-                now_us,
-            );
-            assert_true_remaining_time(&mut clock, error_ms);
-        }
-    }
-
-    #[test]
-    fn remaining_time_ignores_a_further_step_and_a_revert_during_a_reboot() {
-        let [peer, mut clock] = reboot_during_two_steps(2_000, 0);
-        report_step(&peer, &mut clock);
-        assert_true_remaining_time(&mut clock, 0);
-    }
-
-    /// A known issue: this looks like an unchanged step and a downtime of 18 s.
-    #[test]
-    #[should_panic(expected = "wrong remaining time")]
-    fn remaining_time_ignores_a_revert_during_a_reboot_of_all_nodes() {
-        assert_true_remaining_time(&mut restart_clock(&create_stepped_clock(20_000), "second"), 0);
-    }
-
-    /// A known issue: this looks like a complete revert and a downtime of 638 s.
-    #[test]
-    #[should_panic(expected = "wrong remaining time")]
-    fn remaining_time_ignores_a_partial_revert_during_a_reboot_of_all_nodes() {
-        let mut clock = restart_clock(&create_stepped_clock(3_600_000), "second");
-        assert_true_remaining_time(&mut clock, 600_000);
-    }
-}
+mod tests;

@@ -13,7 +13,8 @@ pub(super) const MAX_DRIFT_MS: i64 = 15_000;
 pub(super) const MAX_ROUND_TRIP_MS: i64 = 500;
 /// The time within which every node has seen a step of the clocks.
 pub(super) const STEP_DURATION_MS: u64 = 5_000;
-const MAX_EARLIER_TIME_COUNT: usize = 8;
+/// A step can have several records until the most reliable one arrives.
+const MAX_EARLIER_TIME_COUNT: usize = 32;
 
 /// The time from before a forward step of most clocks, which may be wrong. The durations that have started at it keep it.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +23,8 @@ pub(super) struct EarlierTime {
     pub stepped_at_ms: u64,
     /// See [`crate::format::UnsettledStep::gap_ms`].
     pub gap_ms: u64,
+    /// See [`epochkv_kv::ClockStep::first_start_ms`].
+    pub first_start_ms: u64,
     /// See [`epochkv_kv::ClockStep::last_start_ms`].
     pub last_start_ms: u64,
     pub offset_ms: i64,
@@ -30,7 +33,7 @@ pub(super) struct EarlierTime {
     pub origin: StepOrigin,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct EarlierTimes(Vec<EarlierTime>);
 
 impl StepOrigin {
@@ -42,9 +45,9 @@ impl StepOrigin {
         }
     }
 
-    /// Returns this origin, or [`Self::Interrupted`] if `is_interrupted` holds and that is less reliable.
-    pub(super) fn add_interruption(self, is_interrupted: bool) -> Self {
-        if is_interrupted { self.max(Self::Interrupted) } else { self }
+    /// Returns this origin, or [`Self::Suspended`] if `is_suspected` holds and that is less reliable.
+    pub(super) fn add_suspension(self, is_suspected: bool) -> Self {
+        if is_suspected { self.max(Self::Suspended) } else { self }
     }
 
     fn is_more_reliable_than(self, other: Self) -> bool {
@@ -53,6 +56,7 @@ impl StepOrigin {
             (Self::Estimated { at_ms }, Self::Estimated { at_ms: other_ms }) => {
                 at_ms.saturating_add_unsigned(STEP_DURATION_MS) < other_ms
             }
+            (_, Self::Merged) => false,
             _ => self < other,
         }
     }
@@ -62,6 +66,16 @@ impl EarlierTime {
     /// Returns the monotonic time of `stepped_at_ms`.
     pub fn get_monotonic_ms(&self) -> i64 {
         (self.stepped_at_ms as i64).wrapping_sub(self.offset_ms)
+    }
+
+    /// Returns whether this time applies to a duration that has started at `start_ms`.
+    pub fn covers_start(&self, start_ms: u64) -> bool {
+        (self.first_start_ms..=self.last_start_ms).contains(&start_ms)
+    }
+
+    /// Returns whether `offset_ms` is only a lower bound.
+    pub fn is_uncertain(&self) -> bool {
+        self.origin >= StepOrigin::Suspended
     }
 
     fn is_estimated(&self) -> bool {
@@ -110,11 +124,11 @@ impl EarlierTime {
         Self {
             stepped_at_ms: self.stepped_at_ms,
             gap_ms: 0,
+            first_start_ms: self.first_start_ms.min(other.first_start_ms),
             last_start_ms: self.last_start_ms.max(other.last_start_ms),
             offset_ms: self.offset_ms.min(other.offset_ms),
             settled_at_us: self.settled_at_us.max(other.settled_at_us),
-            // No record of a single step may replace both.
-            origin: StepOrigin::Observed,
+            origin: StepOrigin::Merged,
         }
     }
 }
@@ -133,9 +147,9 @@ impl EarlierTimes {
         self.0.retain(|time| now_us < time.settled_at_us);
     }
 
-    /// Lets the records of uninterrupted peers replace the known ones. Those remain valid as lower bounds.
-    pub fn mark_interrupted(&mut self) {
-        self.0.iter_mut().for_each(|time| time.origin = time.origin.add_interruption(true));
+    /// Lets records that are more reliable than `origin` replace the known ones. Those remain valid as lower bounds.
+    pub fn limit_reliability(&mut self, origin: StepOrigin) {
+        self.0.iter_mut().for_each(|time| time.origin = time.origin.max(origin));
     }
 
     pub fn add_time(&mut self, time: EarlierTime) {
@@ -177,10 +191,58 @@ impl EarlierTimes {
             });
             match duplicate {
                 // Only a node that has seen an earlier backward step knows the starts from before it.
-                Some(known) => known.last_start_ms = known.last_start_ms.max(record.last_start_ms),
+                Some(known) => {
+                    known.first_start_ms = known.first_start_ms.min(record.first_start_ms);
+                    known.last_start_ms = known.last_start_ms.max(record.last_start_ms);
+                }
                 None if replaced.is_some() || is_missed(&record) => self.add_time(record),
                 None => {}
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the observed record of a step at `stepped_at_ms`.
+    fn create_record(stepped_at_ms: u64, offset_ms: i64) -> EarlierTime {
+        EarlierTime {
+            stepped_at_ms,
+            gap_ms: 0,
+            first_start_ms: 0,
+            last_start_ms: stepped_at_ms + STEP_DURATION_MS,
+            offset_ms,
+            settled_at_us: u64::MAX,
+            origin: StepOrigin::Observed,
+        }
+    }
+
+    #[test]
+    fn steps_beyond_the_limit_keep_an_uncertain_lower_bound() {
+        let records = Vec::from_iter(
+            (0..=MAX_EARLIER_TIME_COUNT as u64)
+                .map(|index| create_record(index * 30_000, index as i64 * 20_000)),
+        );
+        let mut times = EarlierTimes::default();
+        records.iter().for_each(|&record| times.add_time(record));
+        times.merge_records(records[..MAX_EARLIER_TIME_COUNT].to_vec(), |_| false);
+        let start_ms = records[MAX_EARLIER_TIME_COUNT].stepped_at_ms;
+        let covering = times.iter_times().find(|time| time.covers_start(start_ms));
+        assert!(covering.is_some_and(EarlierTime::is_uncertain), "{covering:?}");
+    }
+
+    /// The gap from 100 s to 130 s contains a backward step of 60 s, and a forward step at 120 s.
+    #[test]
+    fn narrowed_gap_still_covers_the_starts_before_it() {
+        let mut times = EarlierTimes::default();
+        times.add_time(EarlierTime {
+            gap_ms: 30_000,
+            origin: StepOrigin::Interrupted,
+            ..create_record(130_000, 0)
+        });
+        times.merge_records(vec![create_record(60_000, -60_000)], |_| true);
+        assert!(times.iter_times().any(|time| time.covers_start(99_000)), "{times:?}");
     }
 }

@@ -104,12 +104,9 @@ fn find_remaining_ms(
     let times_ms = (context.get_time_us() / 1000, find_passed_ms(state, context));
     let measured_ms =
         context.durations.find_remaining_ms(&entry.key, hold_id, entry.deadline_ms, times_ms)?;
-    // The asking node may have started after a step of the clocks, and lack the earlier time.
     let deadline = state.lifetime.find_deadline()?;
-    if deadline.apply_steps(&context.deadline_clock.list_steps()) == deadline {
-        return Some(measured_ms);
-    }
-    Some(measured_ms.max(deadline.unix_ms.saturating_sub(times_ms.1?)))
+    let delay_ms = context.deadline_clock.find_step_delay_ms(deadline, context.get_time_us())?;
+    Some(measured_ms.max(delay_ms))
 }
 
 /// Returns for how long this node's measurement still runs. A member that has not executed the write may not have begun it.

@@ -110,8 +110,8 @@ fn find_time_dependence(request: &mut Request, context: &NodeContext) -> Option<
     }
 }
 
-/// Completes each deadline in `request`. That is refused while the node does not know the time. Below cluster
-/// version 6, so is the comparison of a duration with a deadline while a step of the clocks has not settled.
+/// Completes each deadline in `request`. That is refused while the node does not know the time. So is the comparison
+/// of a duration with a deadline while a step of the clocks is uncertain, or has not settled below cluster version 6.
 #[inline]
 pub(crate) fn assign_deadlines(
     request: &mut Request,
@@ -121,7 +121,12 @@ pub(crate) fn assign_deadlines(
     visit_operations(request, |_, operation| {
         if let Some(expiry) = operation.find_timed_expiry_mut() {
             result = get_time_bounds(context).map(|bounds| expiry.assign_time(bounds));
-            if operation.apply_clock_steps(&context.deadline_clock.list_steps())
+            let steps = context.deadline_clock.list_steps();
+            // The extension of a hold needs only an upper bound of its deadline.
+            if operation.compares_duration() && steps.iter().any(|step| step.is_uncertain) {
+                is_supported = false;
+            }
+            if operation.apply_clock_steps(&steps)
                 && context.get_cluster_version() < ClusterVersion::V6
             {
                 is_supported = false;

@@ -125,6 +125,8 @@ pub(crate) struct UnsettledStep {
     pub stepped_at_ms: u64,
     /// The time for which the step's observer had no readings. The step, or several, can precede `stepped_at_ms` by that.
     pub gap_ms: u64,
+    /// See [`epochkv_kv::ClockStep::first_start_ms`].
+    pub first_start_ms: u64,
     /// See [`epochkv_kv::ClockStep::last_start_ms`].
     pub last_start_ms: u64,
     /// The present Unix time without the step.
@@ -141,11 +143,15 @@ pub(crate) enum StepOrigin {
     Observed,
     /// The kernel's monotonic clock has kept it through a restart. A suspension of the machine meanwhile makes it too low.
     Resumed,
-    /// The machine was suspended, or had no readings that would show a suspension. It can be too low by any amount.
+    /// The node had a gap in its readings, in which it can have missed a short suspension.
     Interrupted,
+    /// The machine was suspended, or no peer's clock has excluded that. It can be too low by any amount.
+    Suspended,
     /// No clock has measured a reboot, or the delay of an answer, that ended at the monotonic time `at_ms`. In a frame, that
     /// time is relative to the sending.
     Estimated { at_ms: i64 },
+    /// It is the lowest time of several steps, so no record of one of them replaces it.
+    Merged,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -85,6 +85,8 @@ pub(crate) struct SavedStep {
     pub stepped_at_ms: u64,
     /// See [`super::UnsettledStep::gap_ms`].
     pub gap_ms: u64,
+    /// See [`epochkv_kv::ClockStep::first_start_ms`].
+    pub first_start_ms: u64,
     /// See [`epochkv_kv::ClockStep::last_start_ms`].
     pub last_start_ms: u64,
     /// Not positive after a revert.

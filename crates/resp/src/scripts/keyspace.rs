@@ -206,12 +206,20 @@ impl Keyspace {
         let earlier_entries = operations[0].is_required.then(|| self.entries.clone());
         let (mut results, mut result_size) = (Vec::new(), 0);
         for (mut item, index) in operations.into_iter().zip(indexes) {
-            let reads_deadline = self.entries[index].state.lifetime.find_deadline().is_some()
+            let deadline = self.entries[index].state.lifetime.find_deadline();
+            let reads_deadline = deadline.is_some()
                 && item.operation.find_lifetime_operation().is_some_and(LifetimeOperation::is_read);
             // `GETDEL` sets the Unix time 0, which has passed on every clock.
             let expiry = item.operation.find_timed_expiry_mut();
             if reads_deadline || expiry.is_some_and(|expiry| *expiry != Expiry::from_unix_ms(0)) {
                 self.require_time()?;
+            }
+            if (reads_deadline || item.operation.compares_duration())
+                && deadline.is_some_and(|deadline| self.time.find_remaining_ms(deadline).is_none())
+            {
+                let message =
+                    "the key's remaining time is unknown until a step of the clocks has settled";
+                return Err(CommandError::Invalid(message.into()));
             }
             let result = self.entries[index].apply_operation(item.operation, &self.time);
             if item.is_required && result.status != WriteStatus::Applied {
@@ -287,8 +295,33 @@ mod tests {
     }
 
     #[test]
+    fn uncertain_step_ends_only_scripts_that_use_a_remaining_time() {
+        let step = ClockStep {
+            first_start_ms: 0,
+            last_start_ms: 1_005_000,
+            length_ms: 600_000,
+            is_uncertain: true,
+        };
+        let time =
+            DeadlineTime { start_ms: 1_610_000, passed_ms: Some(1_610_000), steps: vec![step] };
+        for (command, is_refused) in [
+            ("TTL lock", true),
+            ("EXPIRE lock 2 LT", true),
+            ("EXPIRE lock 2", false),
+            ("GET lock", false),
+        ] {
+            let (keyspace, reply) = execute_at(Some(time.clone()), command);
+            assert_eq!((reply.is_none(), keyspace.lacks_time()), (is_refused, false), "{command}");
+        }
+    }
+
+    #[test]
     fn commands_compare_a_deadline_without_an_unsettled_step() {
-        let steps = vec![ClockStep { last_start_ms: 1_005_000, length_ms: 600_000 }];
+        let steps = vec![ClockStep {
+            last_start_ms: 1_005_000,
+            length_ms: 600_000,
+            ..ClockStep::default()
+        }];
         let time = DeadlineTime { start_ms: 1_610_000, passed_ms: Some(1_610_000), steps };
         for (command, expected) in
             [("TTL lock", 290), ("EXPIRE lock 2 GT", 0), ("EXPIRE lock 2 LT", 1)]

@@ -1,4 +1,4 @@
-//! Inserts the bugs of `mutants/*.toml` and `{model_check,kv,node,resp}/mutants.toml` into a temporary copy of the workspace. Prints
+//! Inserts the bugs of `mutants/*.toml` and the crates' `*mutants.toml` into a temporary copy of the workspace. Prints
 //! the names of the former, each with its seed family and the simulator's argument for it.
 //!
 //! Each bug is compiled in behind a run-time switch, `EPOCHKV_MUTANT=NAME`, so that one build serves all of them.
@@ -97,6 +97,7 @@ impl Catalog {
         let model_check = read_mutants(&crates_directory.join("model_check/mutants.toml"))?;
         let mut crate_tests = read_mutants(&crates_directory.join("kv/mutants.toml"))?;
         crate_tests.extend(read_mutants(&crates_directory.join("node/mutants.toml"))?);
+        crate_tests.extend(read_mutants(&crates_directory.join("node/clock_mutants.toml"))?);
         crate_tests.extend(read_mutants(&crates_directory.join("resp/mutants.toml"))?);
         crate_tests.extend(read_mutants(&crates_directory.join("storage/mutants.toml"))?);
         Ok(Self { crates_directory, simulator, model_check, crate_tests })

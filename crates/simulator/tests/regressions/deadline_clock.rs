@@ -227,17 +227,75 @@ fn duration_from_before_a_backward_step_ends_on_time() {
     assert_change_time(&run_script(LEADER, &script), None, 18_000..19_000);
 }
 
-/// A known issue: the return of the clocks counts as a forward step, so the key gets the time of the slow ones.
+#[test]
+fn duration_from_before_a_reverted_backward_step_ends_on_time() {
+    assert_end_after_backward_step_and_return(0);
+}
+
+/// A known issue: the return counts as any forward step, so the key gets the time of the slow clocks.
 #[test]
 #[should_panic(expected = "Liveness at the end: the last read is")]
-fn duration_from_before_a_reverted_backward_step_ends_on_time() {
+fn duration_from_before_an_exceeded_backward_step_ends_on_time() {
+    assert_end_after_backward_step_and_return(20_000);
+}
+
+/// The clocks are 300 s slow for 5 s, and then ahead by `offset_ms`.
+fn assert_end_after_backward_step_and_return(offset_ms: i64) {
     let script = [
         send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(20_000)),
         set_wall_offsets(CREATION_MS + 4_000, 1..=5, -300_000),
-        set_wall_offsets(CREATION_MS + 9_000, 1..=5, 0),
+        set_wall_offsets(CREATION_MS + 9_000, 1..=5, offset_ms),
         poll_key("lock", 24_000..32_000),
     ];
     assert_change_time(&run_script(LEADER, &script), None, 25_000..26_000);
+}
+
+#[test]
+fn duration_from_within_a_reverted_backward_step_ends_on_time() {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(1_000)),
+        set_wall_offsets(CREATION_MS + 4_000, 1..=5, -300_000),
+        send_expiring_put(CREATION_MS + 8_000, Expiry::from_ttl_ms(12_000)),
+        set_wall_offsets(CREATION_MS + 12_000, 1..=5, 0),
+        poll_key("lock", 18_000..32_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, 25_000..26_000);
+}
+
+/// Returns a key that ends at 45 s, and a step of the clocks to 1 h that is `offset_ms` after a reboot of all nodes.
+fn reboot_during_step(offset_ms: i64) -> Script {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(40_000)),
+        set_wall_offsets(10_000, 1..=5, 3_600_000),
+        inject_fault(18_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 3_000),
+        set_wall_offsets(19_000, 1..=5, offset_ms),
+    ];
+    script.concat()
+}
+
+/// The time from the step to the start, about 11 s, does not count.
+#[test]
+fn partial_correction_during_a_reboot_of_all_nodes_shortens_no_duration() {
+    let script = [reboot_during_step(600_000), poll_key("lock", 24_000..60_000)];
+    assert_change_time(&run_script(LEADER, &script), None, 45_000..58_000);
+}
+
+#[test]
+fn condition_is_refused_after_a_reboot_of_all_nodes_during_a_step() {
+    let (expiry, condition) = (Expiry::from_ttl_ms(2_000), ExpiryCondition::Later);
+    let change = LifetimeOperation::SetExpiry { expiry, condition, returns_previous: false };
+    let command =
+        Command { key: "lock".into(), request_id: "extend".into(), operation: change.into() };
+    let is_refused = |response: &Response| matches!(response, Response::Refused(_));
+    let check = Action::CheckResponse(NodeId(5), Request::Write(command), is_refused);
+    run_script(
+        LEADER,
+        &[
+            reboot_during_step(3_600_000),
+            create_script(30_000, check),
+            poll_key("lock", 46_000..47_000),
+        ],
+    );
 }
 
 #[test]
@@ -421,6 +479,35 @@ fn restart_extends_no_duration_in_later_copies() {
     ];
     let scenario = create_leg_scenario(PinnedProtocol::Timestamp, &script);
     assert_change_time(&run_passing_scenario(scenario), None, 35_000..35_700);
+}
+
+/// All nodes restart at 12 s, before they have compared their measurements. Two copy the key at once, and a third at `wipe_ms`.
+fn assert_end_after_restart_and_copies(protocol: PinnedProtocol, wipe_ms: u64) {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(30_000)),
+        inject_fault(CREATION_MS + 1_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 6_000),
+        inject_fault(12_100, &[1, 2], NodeFault::Wipe, 100),
+        inject_fault(wipe_ms, &[3], NodeFault::Wipe, 100),
+        poll_key("lock", 33_000..44_000),
+    ];
+    let scenario = create_leg_scenario(protocol, &script);
+    assert_change_time(&run_passing_scenario(scenario), None, 35_000..35_700);
+}
+
+#[test]
+fn restart_extends_no_duration_in_immediate_copies_of_a_minority() {
+    assert_end_after_restart_and_copies(PinnedProtocol::Timestamp, 24_000);
+}
+
+/// A known issue: the copies get the duration that has restarted with the donors' boots. The third donor varies.
+#[test]
+#[should_panic(expected = "the change is outside")]
+fn restart_extends_no_duration_in_immediate_copies() {
+    for wipe_ms in [15_000, 14_500, 14_100] {
+        for protocol in PROTOCOLS {
+            assert_end_after_restart_and_copies(protocol, wipe_ms);
+        }
+    }
 }
 
 /// The copies precede the correction of the long suspension, and the short one gets none.

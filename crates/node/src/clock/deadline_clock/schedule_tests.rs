@@ -6,12 +6,12 @@ use rand::{Rng, SeedableRng};
 
 use super::*;
 
+mod exhaustive;
+
 const UNIX_MS: u64 = 1_800_000_000_000;
 const TTL_MS: u64 = 1_000_000;
 const NODE_COUNT: usize = 5;
 const MAX_FORWARD_STEP_COUNT: usize = 7;
-const SPLIT_STEP_SEED: u64 = 87;
-const CANCELING_STEP_SEED: u64 = 373;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Interruption {
@@ -22,6 +22,7 @@ enum Interruption {
     Suspension,
 }
 
+#[derive(Clone)]
 struct Answer {
     sender: (NodeId, BootId),
     probed_at_us: u64,
@@ -29,7 +30,7 @@ struct Answer {
     steps: Vec<UnsettledStep>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct TestNode {
     interruption: Option<Interruption>,
     /// The answers that arrive at the end of `interruption`.
@@ -44,8 +45,11 @@ struct TestNode {
     /// The origin of the monotonic clock, which is also the kernel's boot ID.
     booted_at_ms: u64,
     started_at_ms: u64,
+    /// The end of the last interruption.
+    resumed_at_ms: u64,
 }
 
+#[derive(Clone)]
 struct TestKey {
     deadline: Deadline,
     /// The error of the clocks at the start.
@@ -54,9 +58,10 @@ struct TestKey {
     keeps_true_time: bool,
 }
 
+#[derive(Clone)]
 struct Schedule {
     random: StdRng,
-    nodes: [TestNode; NODE_COUNT],
+    nodes: Vec<TestNode>,
     keys: Vec<TestKey>,
     now_ms: u64,
     error_ms: u64,
@@ -66,13 +71,33 @@ struct Schedule {
 }
 
 impl Schedule {
+    /// Starts `node_count` nodes, whose clocks are all ahead by `error_ms`.
+    fn new(seed: u64, node_count: usize, error_ms: u64) -> Self {
+        let mut schedule = Self {
+            random: StdRng::seed_from_u64(seed),
+            nodes: vec![TestNode::default(); node_count],
+            keys: Vec::new(),
+            now_ms: 0,
+            error_ms,
+            max_wall_ms: 0,
+            events: Vec::new(),
+        };
+        (0..node_count).for_each(|index| schedule.start_node(index, false));
+        schedule
+    }
+
+    /// Returns the time of the wall clocks that no suspension has delayed.
+    fn get_wall_ms(&self) -> u64 {
+        UNIX_MS + self.now_ms + self.error_ms
+    }
+
     fn get_time(&self, index: usize) -> Time {
         Time {
             monotonic_us: (self.now_ms
                 - self.nodes[index].booted_at_ms
                 - self.nodes[index].suspended_ms)
                 * 1000,
-            wall_ms: UNIX_MS + self.now_ms + self.error_ms - self.nodes[index].wall_lag_ms,
+            wall_ms: self.get_wall_ms() - self.nodes[index].wall_lag_ms,
         }
     }
 
@@ -88,14 +113,15 @@ impl Schedule {
     }
 
     fn run_tick(&mut self, index: usize) {
+        let node_count = self.nodes.len();
         let (time, node) = (self.get_time(index), &mut self.nodes[index]);
         let is_running = matches!(node.interruption, None | Some(Interruption::Isolation));
         let Some(clock) = node.clock.as_mut().filter(|_| is_running) else { return };
-        let others = (0..NODE_COUNT).filter(|&other| other != index);
+        let others = (0..node_count).filter(|&other| other != index);
         let sources = ClockSources {
             nodes: others.map(|other| NodeId(other as _)).collect(),
             supports_probes: true,
-            min_quorum_size: 3,
+            min_quorum_size: node_count / 2 + 1,
             round_trip_us: 0,
             settling_ms: 600_000,
         };
@@ -128,8 +154,9 @@ impl Schedule {
         };
         clock.record_unsettled_steps(
             &answer.steps,
-            answer.time.wall_ms,
+            answer.sender,
             answer.probed_at_us,
+            answer.time,
             now_us,
         );
         clock.record_heartbeat(answer.sender.0, answer.sender.1, answer.time.monotonic_us, now_us);
@@ -146,6 +173,7 @@ impl Schedule {
                 self.nodes[index].suspended_ms -= 1;
                 self.nodes[index].wall_lag_ms *= self.random.random_range(0..2);
             }
+            self.nodes[index].resumed_at_ms = self.now_ms;
             self.events.push(format!("{} ms: resume {index}", self.now_ms));
             self.run_tick(index);
             for answer in std::mem::take(&mut self.nodes[index].delayed_answers) {
@@ -166,7 +194,7 @@ impl Schedule {
     }
 
     fn count_reachable_nodes(&self) -> usize {
-        (0..NODE_COUNT).filter_map(|index| self.find_reachable_clock(index)).count()
+        (0..self.nodes.len()).filter_map(|index| self.find_reachable_clock(index)).count()
     }
 
     /// Runs one second. A new process misses some answers, so any peer can be its first.
@@ -180,9 +208,10 @@ impl Schedule {
                 node.wall_lag_ms = 0;
             }
         }
-        (0..NODE_COUNT).for_each(|index| self.run_tick(index));
+        let node_count = self.nodes.len();
+        (0..node_count).for_each(|index| self.run_tick(index));
         let mut pairs =
-            Vec::from_iter((0..NODE_COUNT.pow(2)).map(|n| (n / NODE_COUNT, n % NODE_COUNT)));
+            Vec::from_iter((0..node_count.pow(2)).map(|n| (n / node_count, n % node_count)));
         pairs.shuffle(&mut self.random);
         for (sender, receiver) in pairs {
             let is_new = self.now_ms <= self.nodes[receiver].started_at_ms + 2000;
@@ -197,7 +226,7 @@ impl Schedule {
 
     fn set_error(&mut self, error_ms: u64) {
         self.events.push(format!("{} ms: error {error_ms} ms", self.now_ms));
-        self.max_wall_ms = self.max_wall_ms.max(self.get_time(0).wall_ms);
+        self.max_wall_ms = self.max_wall_ms.max(self.get_wall_ms());
         self.error_ms = error_ms;
         self.keys.iter_mut().for_each(|key| key.keeps_true_time &= error_ms >= key.error_ms);
     }
@@ -216,7 +245,7 @@ impl Schedule {
     }
 
     fn create_key(&mut self) {
-        let start_ms = self.get_time(0).wall_ms;
+        let start_ms = self.get_wall_ms();
         self.keys.push(TestKey {
             deadline: Deadline { unix_ms: start_ms + TTL_MS, ttl_ms: TTL_MS },
             error_ms: self.error_ms,
@@ -224,19 +253,53 @@ impl Schedule {
         });
     }
 
+    fn get_true_remaining_ms(&self, key: &TestKey) -> u64 {
+        key.deadline.unix_ms - (UNIX_MS + self.now_ms + key.error_ms)
+    }
+
+    /// Asserts that no node would expire a key with the start of any of `keys` and 1 ms left. A new or resumed process can try that
+    /// until it has its peers' steps, but no majority may confirm it.
+    fn check_timers(&self) {
+        let iter_clocks = || {
+            (0..self.nodes.len()).filter_map(|index| {
+                Some((index, self.find_reachable_clock(index)?, self.get_time(index).monotonic_us))
+            })
+        };
+        for key in &self.keys {
+            let ttl_ms = TTL_MS + 1 - self.get_true_remaining_ms(key);
+            let deadline = Deadline { unix_ms: key.deadline.get_start_ms() + ttl_ms, ttl_ms };
+            for (index, clock, now_us) in iter_clocks() {
+                if clock.find_passed_ms_for(deadline, now_us) < Some(deadline.unix_ms) {
+                    continue;
+                }
+                let confirming = iter_clocks().filter(|(_, clock, now_us)| {
+                    clock.find_step_delay_ms(deadline, *now_us) == Some(0)
+                });
+                let TestNode { started_at_ms, resumed_at_ms, .. } = self.nodes[index];
+                assert!(
+                    self.now_ms <= started_at_ms.max(resumed_at_ms) + 4_000
+                        && confirming.count() <= self.nodes.len() / 2,
+                    "the timer of node {index} is early at {} ms: {:#?}",
+                    self.now_ms,
+                    self.events
+                );
+            }
+        }
+    }
+
     /// Asserts that the replies and the timers of all nodes have each key's true time, or else that of node 0.
     fn check_keys(&self, seed: u64) {
         let find_remaining_ms = |index: usize, deadline: Deadline| {
             let (clock, now_us) =
                 (self.find_reachable_clock(index)?, self.get_time(index).monotonic_us);
-            let reply_ms = clock.find_deadline_time(now_us).unwrap().get_remaining_ms(deadline);
+            let reply_ms = clock.find_deadline_time(now_us).unwrap().find_remaining_ms(deadline);
             let timer_ms = deadline.unix_ms - clock.find_passed_ms_for(deadline, now_us).unwrap();
             // A reply omits the transit time of 1 ms.
-            Some([reply_ms + 1, timer_ms])
+            Some([reply_ms.map(|reply_ms| reply_ms + 1), Some(timer_ms)])
         };
         for key in &self.keys {
             let expected_ms = match key.keeps_true_time {
-                true => [key.deadline.unix_ms - (UNIX_MS + self.now_ms + key.error_ms); 2],
+                true => [Some(self.get_true_remaining_ms(key)); 2],
                 false => find_remaining_ms(0, key.deadline).unwrap(),
             };
             for index in 0..NODE_COUNT {
@@ -259,40 +322,33 @@ fn remaining_times_are_true_after_generated_steps_and_restarts() {
 
 #[test]
 fn remaining_times_are_true_after_generated_steps_and_interruptions() {
-    let seeds = (0..500).filter(|seed| ![SPLIT_STEP_SEED, CANCELING_STEP_SEED].contains(seed));
-    seeds.for_each(|seed| run_schedule(seed, true));
+    (0..500).for_each(|seed| run_schedule(seed, true));
 }
 
-/// A known issue: the node takes its own uncorrected wall clock for the time between two steps.
+/// In these schedules, the first answers after a long suspension come from peers that have restarted meanwhile.
 #[test]
-#[should_panic(expected = "node 2, key from 97000 ms")]
-fn remaining_times_are_true_after_a_step_during_a_long_suspension() {
-    run_schedule(SPLIT_STEP_SEED, true);
+fn remaining_times_are_true_after_restarts_of_peers_during_a_suspension() {
+    [764, 1266, 2132, 10619, 17248].into_iter().for_each(|seed| run_schedule(seed, true));
 }
 
-/// A known issue: no wall clock shows the suspension, so a restarted peer adopts the node's records.
+/// The clocks start ahead, so a forward step can revert a backward one.
 #[test]
-#[should_panic(expected = "node 1, key from 12000 ms")]
-fn remaining_times_are_true_after_a_backward_step_as_long_as_a_suspension() {
-    run_schedule(CANCELING_STEP_SEED, true);
+fn remaining_times_are_true_after_generated_reverts_of_backward_steps() {
+    (0..500).for_each(|seed| run_schedule_from(seed, seed % 2 == 0, 54_000));
 }
 
 fn run_schedule(seed: u64, has_interruptions: bool) {
-    let mut schedule = Schedule {
-        random: StdRng::seed_from_u64(seed),
-        nodes: Default::default(),
-        keys: Vec::new(),
-        now_ms: 0,
-        error_ms: 0,
-        max_wall_ms: 0,
-        events: Vec::new(),
-    };
-    (0..NODE_COUNT).for_each(|index| schedule.start_node(index, false));
+    run_schedule_from(seed, has_interruptions, 0);
+}
+
+fn run_schedule_from(seed: u64, has_interruptions: bool, first_error_ms: u64) {
+    let mut schedule = Schedule::new(seed, NODE_COUNT, first_error_ms);
     let mut forward_step_count = 0;
     for _ in 0..16 {
         (0..schedule.random.random_range(7..14)).for_each(|_| schedule.run_round());
         schedule.create_key();
         schedule.check_keys(seed);
+        schedule.check_timers();
         if forward_step_count < MAX_FORWARD_STEP_COUNT && schedule.random.random() {
             let error_ms = 18_000 * schedule.random.random_range(0..5);
             forward_step_count += usize::from(error_ms > schedule.error_ms);
