@@ -60,7 +60,7 @@ pub use request_id::{
 pub use reservation::Reservation;
 pub use slab_map::{HashIndex, KeyHash, PrefetchableSlab, SlabMap};
 pub use snapshot::{
-    QueueCopy, QueueEffects, QueueSummary, RecordSelection, ResolvedQueues, RoundFailure,
+    QueueCopy, QueueEffects, QueueSummary, RecordSelection, ResolvedQueues, Rollback, RoundFailure,
     SalvagedQueues, SnapshotQuery, SnapshotResolver,
 };
 pub use store::{

@@ -7,12 +7,16 @@
 **Cause.** Each range was judged alone, and the queues were resolved as if all ranges had stopped together.
 
 **Fix.** Each range keeps a checksum of its applied parts, and the checksums of whole transactions cancel. Otherwise every key is incomplete, and `restore` refuses the backup.
-With `--accept-data-loss` it restores the parts, because [no whole state can be computed](../../one-history.md#why-a-salvage-cannot-repair-them).
+The salvage then [rolls back](../../salvage-rollback.md) the partial transactions from the logs, verifies the result with the checksum, and lists the reverted keys. It also finds an applied part that fails without a voided attempt.
+
+**Remaining.** After a checkpoint between the copies, or with missing or damaged ranges, [no whole state can be computed](../../one-history.md#why-a-salvage-cannot-always-repair-them). `--accept-data-loss` then restores the parts.
+The expected failure is `rollback_finds_a_whole_state_after_a_checkpoint`.
 
 **Cost.** One hash of 24 bytes per drained part. Directories from below cluster version 6 that have had transactions on several ranges need `--latest-directories` for status 0.
+A rollback doubles the time of the salvage, takes up to 1 GiB, and discards the later writes of the reverted keys.
 
 ## Record
 
 - Class: A
-- State: Fixed
-- Test: `cli::histories::salvage_of_directories_from_different_moments_is_incomplete`, `salvage_finds_each_partial_transaction_of_stores_from_different_moments`
+- State: Partly fixed
+- Test: `cli::histories::salvage_of_directories_from_different_moments_is_incomplete`, `salvage_finds_each_partial_transaction_of_stores_from_different_moments`, `cli::histories::salvage_of_directories_from_different_moments_reverts_a_partial_transaction`, `transactions::rollbacks`

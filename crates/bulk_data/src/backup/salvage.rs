@@ -7,7 +7,7 @@ use bytes::Bytes;
 use epochkv_api::{ClusterVersion, KeyInterval, KeySet};
 use epochkv_client::get_unix_ms;
 use epochkv_kv::{
-    BackupItem, MeasuredEnds, RemovedIdSet, ResolvedQueues, SalvagedQueues, merge_items,
+    BackupItem, MeasuredEnds, RemovedIdSet, ResolvedQueues, Rollback, SalvagedQueues, merge_items,
 };
 use epochkv_node::{DirectorySurvey, SalvageDescription, SalvageStep, SalvagedRange, run_salvage};
 use epochkv_storage::OsFileSystem;
@@ -25,6 +25,7 @@ const WRITE_ITEM_COUNT: usize = 1024;
 
 const UNFINISHED_RESTORE_DEFECT: &str = "a restore had not finished in this range";
 const PARTIAL_TRANSACTION_DEFECT: &str = "a transaction is applied on only some of its keys, as in directories from different moments, like snapshots of running nodes";
+const ROLLBACK_DEFECT: &str = "a range lacks transactions that another one has applied, as in directories from different moments";
 const UNCHECKED_TRANSACTIONS_DEFECT: &str = "below cluster version 6, directories from different moments can hold parts of transactions unnoticed; pass --latest-directories if none is an older copy";
 
 /// What the operator states about the data directories.
@@ -35,6 +36,8 @@ pub struct SalvageOptions {
     /// The `cluster_name` before a rename, and that of the directories that store none. A directory with any further name is
     /// that of a copy.
     pub former_cluster_name: Option<String>,
+    /// Each key keeps its latest state, even if a rollback could make all transactions whole.
+    pub keeps_partial_transactions: bool,
 }
 
 /// Where the keys of one interval of a salvaged backup come from.
@@ -59,6 +62,8 @@ pub struct SalvageReport {
     pub missing_keys: Vec<KeyInterval>,
     /// The other keys that share unsettled transactions with incomplete or missing ones, or depend on such a key.
     pub dependent_keys: BTreeSet<Bytes>,
+    /// `None` unless a rollback has made all transactions whole. These keys then lack their latest writes in the directories.
+    pub reverted_keys: Option<BTreeSet<Bytes>>,
     /// Each damage that was found, with its data directory.
     pub damages: Vec<(PathBuf, String)>,
 }
@@ -92,17 +97,28 @@ fn list_damages(paths: &[PathBuf], surveys: &[DirectorySurvey]) -> Vec<(PathBuf,
         .collect()
 }
 
-/// Writes the latest state of each key in `data_directories` as a backup to `output_directory`, which must be empty
-/// or absent. The data directories are only read.
-pub fn salvage_backup(
-    data_directories: &[PathBuf],
+/// The result of both passes over the data directories.
+struct SalvagedFiles {
+    cluster: SalvagedCluster,
+    damages: Vec<(PathBuf, String)>,
+    missing_keys: Vec<KeyInterval>,
+    /// The range files, which lack the effects of the `queues`.
+    entries: Vec<RangeEntry>,
+    /// One for each of the `entries`, in key order.
+    intervals: Vec<SalvagedInterval>,
+    queues: SalvagedQueues,
+    lacks_part_checksum: bool,
+    has_transactions: bool,
+}
+
+/// Writes the ranges of `directories`, which are at the paths `data_directories`, to `output_directory`.
+fn write_range_files(
+    (data_directories, directories): (&[PathBuf], &[OsFileSystem]),
     options: &SalvageOptions,
+    keeps_undo_logs: bool,
     output_directory: &Path,
     progress: &dyn ProgressReporter,
-) -> Result<SalvageReport> {
-    let _claim = DirectoryClaim::create(output_directory)?;
-    let directories = data_directories.iter().map(|path| open_directory(path));
-    let directories = directories.collect::<Result<Vec<_>>>()?;
+) -> Result<SalvagedFiles> {
     let directory_count = directories.len() as u64;
     let (mut cluster, mut damages, mut missing_keys) =
         (SalvagedCluster::default(), Vec::new(), Vec::new());
@@ -110,7 +126,7 @@ pub fn salvage_backup(
     let (mut files, mut queues) = (Vec::new(), SalvagedQueues::default());
     let convert_error =
         |index: usize, error| create_directory_error(&data_directories[index], error);
-    run_salvage(&directories, options.are_latest, convert_error, |step| {
+    run_salvage(directories, options.are_latest, keeps_undo_logs, convert_error, |step| {
         match step {
             SalvageStep::Surveyed(count) => {
                 progress.report_progress("reading directories", count as u64, directory_count);
@@ -169,31 +185,107 @@ pub fn salvage_backup(
         )));
     }
     files.sort_by(|(_, left), (_, right)| left.keys.start.cmp(&right.keys.start));
-    let (entries, mut intervals): (Vec<_>, Vec<_>) = files.into_iter().unzip();
-    let defective = intervals.iter().filter(|interval| interval.description.defect.is_some());
-    let mut incomplete_keys =
-        KeySet::from_iter(defective.map(|interval| &interval.keys).chain(&missing_keys).cloned());
-    let ResolvedQueues { effects, dependent_keys, has_partial_transaction } =
-        queues.resolve_queues(&incomplete_keys);
-    // One directory or one range has no two moments.
-    let may_mix_moments = !options.are_latest && directory_count > 1 && intervals.len() > 1;
-    let defect = has_partial_transaction
-        .then_some(PARTIAL_TRANSACTION_DEFECT)
-        .or((lacks_part_checksum && has_transactions && may_mix_moments)
-            .then_some(UNCHECKED_TRANSACTIONS_DEFECT));
-    // Nothing shows which range is the older one. An incomplete range is the proven cause only if there are no two moments.
-    if let Some(defect) = defect.filter(|_| may_mix_moments || incomplete_keys.is_empty()) {
-        for interval in &mut intervals {
-            interval.description.defect.get_or_insert_with(|| defect.into());
+    let (entries, intervals) = files.into_iter().unzip();
+    Ok(SalvagedFiles {
+        cluster,
+        damages,
+        missing_keys,
+        entries,
+        intervals,
+        queues,
+        lacks_part_checksum,
+        has_transactions,
+    })
+}
+
+impl SalvagedFiles {
+    /// Evaluates the queues. If transactions may be partial on any key, the result has that defect, and every key is incomplete.
+    fn resolve_queues(
+        &mut self,
+        may_mix_moments: bool,
+    ) -> (ResolvedQueues, KeySet, Option<&'static str>) {
+        let defective =
+            self.intervals.iter().filter(|interval| interval.description.defect.is_some());
+        let incomplete_keys = KeySet::from_iter(
+            defective.map(|interval| &interval.keys).chain(&self.missing_keys).cloned(),
+        );
+        let resolved = std::mem::take(&mut self.queues).resolve_queues(&incomplete_keys);
+        // One range has no two moments.
+        let may_mix_moments = may_mix_moments && self.intervals.len() > 1;
+        let defect = resolved
+            .has_partial_transaction
+            .then_some(PARTIAL_TRANSACTION_DEFECT)
+            .or((self.lacks_part_checksum && self.has_transactions && may_mix_moments)
+                .then_some(UNCHECKED_TRANSACTIONS_DEFECT));
+        // Nothing shows which range is the older one. An incomplete range is the proven cause only if there are no two moments.
+        match defect.filter(|_| may_mix_moments || incomplete_keys.is_empty()) {
+            None => (resolved, incomplete_keys, None),
+            defect => (resolved, KeySet::from(&KeyInterval::default()), defect),
         }
-        incomplete_keys = KeySet::from(&KeyInterval::default());
+    }
+
+    /// Returns whether the part checksum can verify a rollback.
+    fn can_verify_rollback(&self) -> bool {
+        self.missing_keys.is_empty() && !self.lacks_part_checksum
+    }
+}
+
+/// Writes the latest state of each key in `data_directories` as a backup to `output_directory`, which must be empty
+/// or absent. The data directories are only read. If that state has partial transactions, and the logs have an earlier one
+/// that is proven whole, the backup has that one.
+pub fn salvage_backup(
+    data_directories: &[PathBuf],
+    options: &SalvageOptions,
+    output_directory: &Path,
+    progress: &dyn ProgressReporter,
+) -> Result<SalvageReport> {
+    let _claim = DirectoryClaim::create(output_directory)?;
+    let directories = data_directories.iter().map(|path| open_directory(path));
+    let directories = directories.collect::<Result<Vec<_>>>()?;
+    let write_files = |keeps_undo_logs| {
+        write_range_files(
+            (data_directories, &directories),
+            options,
+            keeps_undo_logs,
+            output_directory,
+            progress,
+        )
+    };
+    let may_mix_moments = !options.are_latest && directories.len() > 1;
+    let (mut files, mut rollback) = (write_files(false)?, None);
+    let (mut resolved, mut incomplete_keys, mut defect) = files.resolve_queues(may_mix_moments);
+    if defect == Some(PARTIAL_TRANSACTION_DEFECT)
+        && files.can_verify_rollback()
+        && !options.keeps_partial_transactions
+    {
+        // Undo logs take memory, so only a salvage that needs them records them.
+        files.entries.iter().try_for_each(|entry| remove_file(output_directory, entry))?;
+        files = write_files(true)?;
+        rollback = files.queues.roll_back_transactions();
+        (resolved, incomplete_keys, defect) = files.resolve_queues(may_mix_moments);
+        // A failing disk can give other states at the second time.
+        rollback = rollback
+            .filter(|_| defect == Some(PARTIAL_TRANSACTION_DEFECT) && files.can_verify_rollback());
+    }
+    let SalvagedFiles { cluster, damages, missing_keys, entries, mut intervals, .. } = files;
+    let ResolvedQueues { mut effects, mut dependent_keys, .. } = resolved;
+    let mut reverted_keys = None;
+    if let Some(rollback) = &mut rollback {
+        (effects, defect) = (std::mem::take(&mut rollback.effects), Some(ROLLBACK_DEFECT));
+        reverted_keys = Some(rollback.reverted_keys.keys().cloned().collect());
+        dependent_keys.clear();
+    }
+    for interval in &mut intervals {
+        interval.description.defect =
+            interval.description.defect.take().or(defect.map(String::from));
     }
     let effects = distribute_effects(
         &effects,
         &Vec::from_iter(intervals.iter().map(|interval| &interval.keys)),
     );
     let entries = entries.into_iter().zip(effects);
-    let entries = entries.map(|(entry, effects)| add_effects(output_directory, entry, effects));
+    let entries = entries
+        .map(|(entry, effects)| add_effects(output_directory, entry, effects, rollback.as_ref()));
     let mut entries = entries.collect::<Result<Vec<_>>>()?;
     // Missing keys have no entry of their own, and a restore adopts the IDs of all entries in every range.
     missing_keys.iter().for_each(|keys| add_lost_requests(&mut entries[0], keys));
@@ -202,19 +294,22 @@ pub fn salvage_backup(
     let manifest = create_manifest(cluster, entries, &intervals, &incomplete_keys);
     manifest.save(output_directory)?;
     let backup = manifest.get_summary();
-    Ok(SalvageReport { backup, intervals, missing_keys, dependent_keys, damages })
+    Ok(SalvageReport { backup, intervals, missing_keys, dependent_keys, reverted_keys, damages })
 }
 
-/// Replaces the file of `entry` by one that also has the `effects` of its queues.
+/// Replaces the file of `entry` by one that also has the `effects` of its queues. A range whose request records `rollback`
+/// discards has an effect on their key.
 fn add_effects(
     directory: &Path,
     entry: RangeEntry,
     effects: Vec<BackupItem>,
+    rollback: Option<&Rollback>,
 ) -> Result<RangeEntry> {
     if effects.is_empty() {
         return Ok(entry);
     }
     let mut items = read_items(directory, &entry)?;
+    items.retain(|item| !rollback.is_some_and(|rollback| rollback.is_discarded_item(item)));
     items.extend(effects);
     let header = RangeEntry { key_count: 0, request_count: 0, byte_count: 0, ..entry };
     let mut writer = RangeWriter::create(directory, header)?;

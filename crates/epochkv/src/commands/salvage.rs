@@ -18,6 +18,8 @@ use crate::progress::Progress;
 const COMPLETE_NOTICE: &str = "The backup has every acknowledged write, provided that the directories are the nodes' latest ones.";
 const INCOMPLETE_NOTICE: &str = "The backup may lack acknowledged writes to the keys that are incomplete or missing, \
     so `restore` needs --accept-data-loss. The intact, latest directories of a majority of a range's replicas hold all of its writes.";
+const ROLLBACK_NOTICE: &str = "Every transaction in the backup is whole. For that, the reverted keys have lost their latest writes, \
+    also acknowledged ones that the directories hold; --keep-partial-transactions keeps those.";
 
 /// The arguments of `salvage`.
 #[derive(Debug, clap::Args)]
@@ -34,13 +36,25 @@ pub struct SalvageArguments {
     /// State that the directories with this cluster_name are of the same cluster before a rename, and not of a copy
     #[arg(long, value_name = "NAME")]
     renamed_from: Option<String>,
+    /// Keep the latest state of each key, even if directories from different moments then leave partial transactions; by default such keys return to an earlier state
+    #[arg(long)]
+    keep_partial_transactions: bool,
 }
 
 /// Writes the backup. The status is a failure if it may lack an acknowledged write.
 pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitStatus> {
-    let SalvageArguments { data_directories, output, latest_directories, renamed_from } = arguments;
-    let options =
-        SalvageOptions { are_latest: latest_directories, former_cluster_name: renamed_from };
+    let SalvageArguments {
+        data_directories,
+        output,
+        latest_directories,
+        renamed_from,
+        keep_partial_transactions,
+    } = arguments;
+    let options = SalvageOptions {
+        are_latest: latest_directories,
+        former_cluster_name: renamed_from,
+        keeps_partial_transactions: keep_partial_transactions,
+    };
     let report = salvage_backup(&data_directories, &options, &output, &Progress::start()).map_err(
         |error| match error {
             // Status 1 means that there is a backup.
@@ -107,6 +121,15 @@ fn format_report(report: &SalvageReport) -> Vec<String> {
             escape_bytes(key)
         )
     }));
+    if let Some(keys) = &report.reverted_keys {
+        lines.extend(keys.iter().map(|key| {
+            format!(
+                "reverted: key \"{}\" has its state before a partial transaction",
+                escape_bytes(key)
+            )
+        }));
+        lines.push(ROLLBACK_NOTICE.into());
+    }
     lines.push(get_notice(report).into());
     lines
 }
@@ -138,6 +161,11 @@ fn create_json(report: &SalvageReport) -> Result<Value> {
         object
     };
     json["dependent_keys"] = report.dependent_keys.iter().map(describe_key).collect();
+    json["reverted_keys"] = report
+        .reverted_keys
+        .as_ref()
+        .map(|keys| Value::from_iter(keys.iter().map(describe_key)))
+        .into();
     json["damages"] = report.damages.iter().map(describe_damage).collect();
     json["is_complete"] = report.is_complete().into();
     json["notice"] = get_notice(report).into();

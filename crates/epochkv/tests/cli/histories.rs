@@ -17,7 +17,7 @@ use crate::common::wait_until;
 use crate::open_backup;
 
 /// Calls a function at the first report of an activity.
-struct ActivityHook<F>(&'static str, Once, F);
+pub struct ActivityHook<F>(pub &'static str, pub Once, pub F);
 
 impl<F: Fn() + Sync> ProgressReporter for ActivityHook<F> {
     fn report_progress(&self, activity: &'static str, _: u64, _: u64) {
@@ -155,9 +155,8 @@ async fn salvage_refuses_a_directory_that_a_return_to_a_copy_has_discarded() {
     assert_eq!(read_export(&runner, "--from-backup salvaged"), "key,value,encoding\nkey,kept,");
 }
 
-/// Each range has one replica, and the salvage gets node 2 from before a transaction.
-#[tokio::test]
-async fn salvage_of_directories_from_different_moments_is_incomplete() {
+/// Starts two nodes with eight ranges of one replica, and copies node 2 to `earlier`.
+async fn start_and_copy_second_node() -> Runner {
     let runner = Runner::start(2).await;
     runner.run_line("range split b c d e f g h", 0);
     wait_until("the ranges are balanced", async || {
@@ -168,10 +167,57 @@ async fn salvage_of_directories_from_different_moments_is_incomplete() {
     .await;
     runner.run_line("cluster verify", 0);
     take_disk_snapshot(&runner, 2, "earlier");
-    let operations = ["a", "b", "c", "d", "e", "f", "g", "h"]
-        .map(|key| json!({"op": "put", "key": key, "value": "1"}));
+    runner
+}
+
+/// One in each range of [`start_and_copy_second_node`].
+const KEYS: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
+
+/// Sets all [`KEYS`] to `value` in one transaction, whose request ID is also `value`.
+fn put_all_keys(runner: &Runner, value: &str) {
+    let operations = KEYS.map(|key| json!({"op": "put", "key": key, "value": value}));
     runner.write_file("transaction.json", json!(operations).to_string());
-    runner.run_line("txn transaction.json --timeout 1m", 0);
+    runner.run_line(format!("txn transaction.json --request-id {value} --timeout 1m"), 0);
+}
+
+/// Node 1 has a transaction that the copy of node 2 lacks, and later writes on its keys and on others.
+#[tokio::test]
+async fn salvage_of_directories_from_different_moments_reverts_a_partial_transaction() {
+    let runner = start_and_copy_second_node().await;
+    put_all_keys(&runner, "first");
+    take_disk_snapshot(&runner, 2, "earlier");
+    put_all_keys(&runner, "second");
+    runner.run_line("put a third", 0);
+    KEYS.iter().for_each(|key| _ = runner.run_line(format!("put {key}/other kept"), 0));
+    wait_until("node 1 has logged the outcome of the second transaction", async || {
+        _ = fs::remove_dir_all(runner.get_path("partial"));
+        take_disk_snapshot(&runner, 1, "later");
+        let line = "salvage later earlier -o partial --keep-partial-transactions";
+        runner.create_command(line).output().unwrap().status.code() == Some(1)
+            && read_export(&runner, "--from-backup partial").contains(",second,")
+    })
+    .await;
+
+    let report = runner.run_json("salvage later earlier -o whole", 1);
+    assert_eq!(report["reverted_keys"].as_array().unwrap().len(), 4, "{report}");
+    let target = Runner::start(1).await;
+    let line = format!("restore {}", runner.get_path("whole").display());
+    target.run_line(&line, 3).assert_error_contains("--accept-data-loss");
+    target.run_line(format!("{line} --accept-data-loss"), 0);
+    let read_values = || KEYS.map(|key| target.run_json(format!("get {key}"), 0)["value"].take());
+    assert_eq!(read_values(), ["first"; 8]);
+    assert_eq!(read_export(&target, "").matches("/other,kept").count(), 4);
+    // Only the transaction that the backup has keeps its request records.
+    put_all_keys(&target, "second");
+    put_all_keys(&target, "first");
+    assert_eq!(read_values(), ["second"; 8]);
+}
+
+/// The salvage gets node 2 from before a transaction.
+#[tokio::test]
+async fn salvage_of_directories_from_different_moments_is_incomplete() {
+    let runner = start_and_copy_second_node().await;
+    put_all_keys(&runner, "1");
     wait_until("the transaction has settled on node 1, and the salvage reports it", async || {
         _ = fs::remove_dir_all(runner.get_path("mixed"));
         take_disk_snapshot(&runner, 1, "later");

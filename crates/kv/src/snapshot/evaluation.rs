@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use crate::{
-    Attempt, AttemptKnowledge, AttemptOutcome, KeyQueue, QueueEntry, QueueEvaluator, Store,
+    Attempt, AttemptKnowledge, AttemptOutcome, KeyQueue, QueueEntry, QueueEvaluator, Store, Vote,
 };
 
 /// The position of a part that votes.
@@ -77,22 +77,25 @@ impl JointEvaluator {
         keys
     }
 
+    /// Returns the vote of `part`, unless it is blocked.
+    pub fn find_vote(&self, part: &QueuedPart) -> Option<Vote> {
+        let evaluator = &self.cursors[part.queue_index].evaluator;
+        (!self.is_blocked(part)).then(|| {
+            evaluator.evaluate_entry(self.get_entry(part), &|_| AttemptKnowledge::Undecided).vote
+        })?
+    }
+
     /// Returns the outcome that a part has logged, or that the votes determine.
     pub fn find_outcome(
         &self,
         parts: &[QueuedPart],
         has_absent_part: bool,
     ) -> Option<AttemptOutcome> {
-        let find_vote = |part: &QueuedPart| {
-            let evaluator = &self.cursors[part.queue_index].evaluator;
-            (!self.is_blocked(part)).then(|| {
-                evaluator
-                    .evaluate_entry(self.get_entry(part), &|_| AttemptKnowledge::Undecided)
-                    .vote
-            })?
-        };
         parts.iter().find_map(|part| self.find_logged_outcome(part)).or_else(|| {
-            let votes = parts.iter().map(find_vote).chain(has_absent_part.then_some(None));
+            let votes = parts
+                .iter()
+                .map(|part| self.find_vote(part))
+                .chain(has_absent_part.then_some(None));
             AttemptKnowledge::from_votes(votes).find_outcome()
         })
     }

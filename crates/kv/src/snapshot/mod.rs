@@ -8,6 +8,7 @@
 //! involved. A pause of draining only makes a round likely to succeed.
 
 mod evaluation;
+mod rollback;
 mod salvage;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use epochkv_types::KeyInterval;
 use serde::{Deserialize, Serialize};
 
 use self::evaluation::{JointEvaluator, QueuedPart};
+pub use self::rollback::Rollback;
 pub use self::salvage::{ResolvedQueues, SalvagedQueues};
 use crate::{
     Attempt, AttemptOutcome, BackupItem, KeyQueue, MeasuredEnds, Store, TransactionProgress,

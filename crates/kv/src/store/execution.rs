@@ -322,6 +322,11 @@ impl Store {
             (result, previous_value),
             &mut record,
         );
+        if let Some(log) = &mut self.undo_log
+            && self.requests.get_record(slot).is_none()
+        {
+            log.push_request(slot);
+        }
         self.requests.insert(slot, &record);
     }
 

@@ -26,6 +26,7 @@ mod snapshot_queries;
 mod table;
 #[cfg(test)]
 mod table_tests;
+mod undo_log;
 mod watch_clock;
 
 use bytes::Bytes;
@@ -52,6 +53,7 @@ pub use request_table::PermanentRequestStats;
 use request_table::RequestTable;
 pub use retention::ExpiryChange;
 use table::StoreTable;
+pub(crate) use undo_log::{KeyUndoLog, UndoLog};
 pub use watch_clock::WatchClock;
 
 /// A larger value has a page of its own, which a read shares without a copy.
@@ -100,6 +102,8 @@ pub struct Store {
     watch_clock: WatchClock,
     /// `None` unless the store comes from a damaged snapshot.
     lost_records: Option<Box<LostRecords>>,
+    /// `None` unless a salvage has called [`Self::start_undo_log`].
+    undo_log: Option<Box<UndoLog>>,
 }
 
 impl std::fmt::Debug for Store {
@@ -236,7 +240,7 @@ impl Store {
         let mut retained = self.retained.split_at_keys(split_keys);
         let mut read_timestamps = self.read_timestamps.split_at_keys(split_keys);
         let mut part_checksum = self.part_checksum;
-        let take_part = || {
+        let take_part = |index| {
             Some(Store {
                 keys: keys.next()?,
                 requests: requests.next()?,
@@ -249,9 +253,11 @@ impl Store {
                 restore_progress: self.restore_progress,
                 watch_clock: self.watch_clock.clone(),
                 lost_records: self.lost_records.clone(),
+                undo_log: (self.undo_log.as_ref())
+                    .map(|log| Box::new(log.copy_split_part(split_keys, index))),
             })
         };
-        std::iter::from_fn(take_part).collect()
+        (0..).map_while(take_part).collect()
     }
 
     /// Returns the size that counts towards the limits of a node and of a range, in constant time.

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::entry_table::StoredOutcome;
 use super::execution::IdCheck;
+use super::undo_log::DrainedPart;
 use super::{MAX_COPIED_VALUE_SIZE, Store};
 use crate::EncodedKeys;
 use crate::codec::Reader;
@@ -18,8 +19,8 @@ use crate::request_id::EncodedId;
 use crate::transaction::PartResultWriter;
 use crate::{
     ApplySink, Attempt, AttemptKnowledge, AttemptOutcome, CommandOutcome, CommandTime,
-    EntryEvaluation, EntryNumber, KeyChange, KeyQueue, PartHeader, QueueEntry, QueueEvaluator,
-    QueueEvent, ReadResult, Settle, Vote, WriteResult, WriteStatus,
+    DrainedEntries, EntryEvaluation, EntryNumber, KeyChange, KeyQueue, PartHeader, QueueEntry,
+    QueueEvaluator, QueueEvent, ReadResult, Settle, Vote, WriteResult, WriteStatus,
 };
 
 /// Maxima and a count over all keys of a range. No command reads them, so the order across keys does not matter.
@@ -275,7 +276,10 @@ impl Store {
     ) {
         let mut drain =
             StoreDrain { store: self, key, forgotten, horizon_s, sink, has_changed: false };
-        let mut drained = queue.drain_into(&mut drain);
+        let mut drained = match drain.store.undo_log {
+            None => queue.drain_into(&mut drain),
+            Some(_) => drain.drain_with_undo_log(queue),
+        };
         // The drain has written no key record, so `position` is still valid.
         if drain.has_changed {
             self.store_state(position, key, &drained.state, horizon_s);
@@ -312,6 +316,24 @@ struct StoreDrain<'a> {
 }
 
 impl StoreDrain<'_> {
+    #[cold]
+    fn drain_with_undo_log(&mut self, queue: &mut KeyQueue) -> DrainedEntries {
+        let mut state = queue.state.clone();
+        queue.drain_entries(|number, entry, evaluation| {
+            let next_state = evaluation.state_after.clone().expect("a drained entry has a state");
+            let previous_state = std::mem::replace(&mut state, next_state);
+            if let Some((log, outcome)) = self.store.undo_log.as_mut().zip(entry.outcome) {
+                let other_keys = entry.find_encoded_keys().unwrap_or_default().0.into();
+                let (attempt, vote) = (number.attempt, evaluation.vote);
+                log.push_part(
+                    self.key,
+                    DrainedPart { attempt, outcome, vote, other_keys, previous_state },
+                );
+            }
+            self.visit_evaluation(number, entry, evaluation);
+        })
+    }
+
     fn finish_part(
         &mut self,
         number: EntryNumber,

@@ -77,6 +77,10 @@ impl RequestSlot {
     pub fn get_id(&self) -> EncodedId<'_> {
         EncodedId { expiry_s: self.expiry_s, bytes: &self.key[..self.id_size] }
     }
+
+    pub fn get_command_key(&self) -> &[u8] {
+        &self.key[self.id_size..]
+    }
 }
 
 /// Returns the request ID and the command's key that `request_key` consists of.

@@ -7,6 +7,7 @@ mod large_values;
 mod lifetimes;
 mod replica;
 mod reservations;
+mod rollbacks;
 mod serial;
 mod simulation;
 mod snapshots;

@@ -107,7 +107,7 @@ pub(crate) fn recover_node<F: FileSystem>(
         log_damage,
         record_version,
         ..
-    } = replay_directory(config, boot, &data, &summary, now)?;
+    } = replay_directory(config, boot, &data, &summary, now, false)?;
 
     let unknown_file = files.iter().find(|&(&id, &header)| summary.has_unknown_writer(id, header));
     let unknown_range = unknown_file.map(|(id, _)| id.0);

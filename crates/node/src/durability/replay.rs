@@ -90,15 +90,18 @@ struct Replay {
     record_version: ClusterVersion,
     /// Whether the log reaches cluster version 6. After a truncation, closings can precede its first metadata record.
     tracks_histories: bool,
+    keeps_undo_logs: bool,
 }
 
-/// Replays the data directory `data`, whose log has `summary`.
+/// Replays the data directory `data`, whose log has `summary`. With `keeps_undo_logs`, each undamaged store has the undo log
+/// since its latest snapshot or image, which only a salvage needs.
 pub(super) fn replay_directory<F: FileSystem>(
     config: NodeConfig,
     boot: BootId,
     data: &F,
     summary: &LogSummary,
     now: Time,
+    keeps_undo_logs: bool,
 ) -> Result<Replayed, OpenError> {
     let metadata = Metadata {
         format_version: Default::default(),
@@ -133,6 +136,7 @@ pub(super) fn replay_directory<F: FileSystem>(
         thread_count: data.get_reader_count(),
         record_version: ClusterVersion::V1,
         tracks_histories: summary.format_version >= Some(ClusterVersion::V6),
+        keeps_undo_logs,
     };
     let ids = Snapshots::new(data.clone()).list()?.into_iter();
     let files = ids.map(|id| (RangeId(id), Snapshots::new(data.clone()))).collect();
@@ -141,6 +145,7 @@ pub(super) fn replay_directory<F: FileSystem>(
     let load = |(id, snapshots)| (id, load_file(&snapshots, id, &budget));
     for (id, file) in map_in_parallel(files, replay.thread_count, load) {
         replay.install_file(id, file, summary)?;
+        replay.start_undo_log(id);
     }
     for &id in summary.required_files.keys().filter(|id| !replay.files.contains_key(id)) {
         let reason = replay.rejected_files.get(&id).map_or("the snapshot is missing", |text| text);
@@ -151,6 +156,18 @@ pub(super) fn replay_directory<F: FileSystem>(
 }
 
 impl Replay {
+    fn start_undo_log(&mut self, id: RangeId) {
+        if self.keeps_undo_logs
+            && let Some(range) = self.node.ranges.find_mut(id)
+            && let Some(store) = range.data.durable.state.find_store_mut()
+        {
+            match self.defects.contains_key(&id) {
+                true => store.discard_undo_log(),
+                false => store.start_undo_log(),
+            }
+        }
+    }
+
     fn install_file(
         &mut self,
         id: RangeId,
@@ -384,6 +401,7 @@ impl Replay {
                     ranges
                         .install_snapshot(snapshot, trust, kept, Some(first_position), context)
                         .map_err(|error| (id, error))?;
+                    self.start_undo_log(id);
                 }
                 None if self.halted.contains(&id) => {}
                 None => self.reject_record(id, position),

@@ -66,7 +66,7 @@ impl DirectoryContent {
                 foreign_ids.insert(id);
             }
         }
-        let earlier = replay_view(&view, &summary)?;
+        let earlier = replay_view(&view, &summary, false)?;
         let defect = Defect::new("its state comes from files that an earlier start has set aside");
         let replicas = earlier.node.ranges.iter();
         let replicas = replicas.filter_map(|range| SalvagedRange::from_replica(range, &defect));

@@ -50,6 +50,6 @@ pub fn salvage_directories<F: FileSystem>(
         }
         Ok(())
     };
-    run_salvage(directories, are_latest, |_, error| error, handle_step)?;
+    run_salvage(directories, are_latest, false, |_, error| error, handle_step)?;
     Ok(ranges)
 }

@@ -41,11 +41,12 @@ impl Readings {
     fn read_content<F: FileSystem>(
         &mut self,
         data: &F,
+        keeps_undo_logs: bool,
     ) -> Result<Option<DirectoryContent>, OpenError> {
         let mut has_failed = false;
         while !self.is_abandoned() {
             let digest = ReadDigest::default();
-            let content = read_directory(data, &digest);
+            let content = read_directory(data, &digest, keeps_undo_logs);
             let previous_digest = self.last_digest.replace(digest.get_value());
             self.is_confirmed = previous_digest == self.last_digest;
             self.difference_count += u32::from(previous_digest.is_some() && !self.is_confirmed);
@@ -84,17 +85,19 @@ impl Readings {
 /// Salvages `directories`, and passes each step to `handle_step`. The intervals of the last plan's ranges are disjoint,
 /// and that plan depends only on what two readings in a row have returned. `convert_error` gets the index of a
 /// directory that cannot be used. Unless `are_latest` states that no directory is an older copy, a complete range needs
-/// the directories of all its members.
+/// the directories of all its members. With `keeps_undo_logs`, the stores have [undo logs](epochkv_kv::Store::start_undo_log).
 pub fn run_salvage<F: FileSystem, E>(
     directories: &[F],
     are_latest: bool,
+    keeps_undo_logs: bool,
     convert_error: impl Fn(usize, OpenError) -> E,
     mut handle_step: impl FnMut(SalvageStep) -> Result<(), E>,
 ) -> Result<(), E> {
     let (mut readings, mut surveys) = (Vec::new(), Vec::new());
     for (index, data) in directories.iter().enumerate() {
         let mut first = Readings::default();
-        let content = first.read_content(data).map_err(|error| convert_error(index, error))?;
+        let content =
+            first.read_content(data, false).map_err(|error| convert_error(index, error))?;
         surveys.push(first.create_survey(content));
         readings.push(first);
         handle_step(SalvageStep::Surveyed(surveys.len()))?;
@@ -106,7 +109,10 @@ pub fn run_salvage<F: FileSystem, E>(
         for (index, (data, readings)) in directories.iter().zip(&mut readings).enumerate() {
             let mut ranges = Vec::new();
             if !readings.is_abandoned() && (!readings.is_confirmed || plan.has_source_in(index)) {
-                match readings.read_content(data).map_err(|error| convert_error(index, error))? {
+                match readings
+                    .read_content(data, keeps_undo_logs)
+                    .map_err(|error| convert_error(index, error))?
+                {
                     Some(content) if readings.is_confirmed => {
                         ranges = plan.read_ranges(index, &content, &mut pending);
                     }

@@ -297,6 +297,8 @@ impl SalvagePlan {
             let stores = if bounds.is_empty() {
                 vec![range.store]
             } else {
+                // The part checksum covers all keys of the store.
+                range.store.discard_undo_log();
                 range.store.split_at_keys(&bounds)
             };
             for index in indexes {

@@ -34,12 +34,13 @@ pub(super) struct DirectoryContent {
 pub(super) fn read_directory<F: FileSystem>(
     data: &F,
     digest: &ReadDigest,
+    keeps_undo_logs: bool,
 ) -> Result<DirectoryContent, OpenError> {
     let view = DirectoryView::open(data, digest)?;
     let summary = LogSummary::read(&view, ClusterVersion::LATEST)?;
     let (mut own_view, mut cluster_id) = (view.clone(), summary.cluster_id);
     let foreign_files = reject_foreign_snapshots(&mut own_view, &mut cluster_id)?;
-    let replayed = replay_view(&own_view, &summary)?;
+    let replayed = replay_view(&own_view, &summary, keeps_undo_logs)?;
     let may_lack_synced_frame = summary.may_lack_last_frame();
     let has_uncertain_end = may_lack_synced_frame || summary.outline.has_invalid_last_frame();
     let mut damages: Vec<_> = replayed.log_damage.iter().cloned().collect();
@@ -134,6 +135,7 @@ pub(super) fn reject_foreign_snapshots<F: FileSystem>(
 pub(super) fn replay_view<F: FileSystem>(
     data: &DirectoryView<F>,
     summary: &LogSummary,
+    keeps_undo_logs: bool,
 ) -> Result<Replayed, OpenError> {
     let id = match summary.node {
         Some(node) => node,
@@ -147,7 +149,7 @@ pub(super) fn replay_view<F: FileSystem>(
         settings: Default::default(),
         supported_version: ClusterVersion::LATEST,
     };
-    replay_directory(config, BootId(0), data, summary, Time::default())
+    replay_directory(config, BootId(0), data, summary, Time::default(), keeps_undo_logs)
 }
 
 /// Returns the node that the first intact snapshot header names.

@@ -1,0 +1,216 @@
+//! The rollback of stores from different moments, against a serial execution.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use epochkv_kv::*;
+use epochkv_types::{KeyInterval, KeySet};
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use super::{LogItem, create_add, create_attempt};
+
+const KEY_COUNT: u8 = 4;
+
+/// Adds a delta to each of some keys. One key makes it a plain write.
+#[derive(Clone, Debug)]
+struct Request {
+    deltas: BTreeMap<u8, i64>,
+    /// The keys that settle their queued parts after it.
+    settling_keys: Vec<u8>,
+}
+
+/// A serial execution of requests, whose IDs are their indexes.
+#[derive(Default)]
+struct History {
+    /// The commands of each key, each with the index of its request unless it is a `Settle`.
+    logs: [Vec<(LogItem, Option<usize>)>; KEY_COUNT as usize],
+    are_applied: Vec<bool>,
+}
+
+fn create_history(requests: &[Request]) -> History {
+    let (mut history, mut values) = (History::default(), [0; KEY_COUNT as usize]);
+    let mut unsettled = vec![Vec::new(); KEY_COUNT as usize];
+    for (index, Request { deltas, settling_keys }) in requests.iter().enumerate() {
+        let is_applied =
+            deltas.iter().all(|(&key, delta)| (0..=12).contains(&(values[key as usize] + delta)));
+        if is_applied {
+            deltas.iter().for_each(|(&key, delta)| values[key as usize] += delta);
+        }
+        history.are_applied.push(is_applied);
+        let request_id = Bytes::from(index.to_string());
+        let operations = Vec::from_iter(deltas.iter().map(|(&key, &delta)| TransactionOperation {
+            key: vec![key].into(),
+            operation: create_add(delta),
+            is_required: true,
+        }));
+        if let [TransactionOperation { key, operation, .. }] = &operations[..] {
+            let command = Command { key: key.clone(), request_id, operation: operation.clone() };
+            history.logs[key[0] as usize].push((LogItem::Command(command), Some(index)));
+        } else {
+            let attempt = create_attempt(index as u64 + 1, 0);
+            let outcome =
+                if is_applied { AttemptOutcome::Applied } else { AttemptOutcome::Aborted };
+            let transaction = Transaction { request_id, operations, returns_values: false };
+            for part in transaction.create_parts_with_checksum(attempt) {
+                unsettled[part.key[0] as usize].push((attempt, outcome));
+                history.logs[part.key[0] as usize].push((LogItem::Part(part), Some(index)));
+            }
+        }
+        for &key in settling_keys {
+            let outcomes = std::mem::take(&mut unsettled[key as usize]);
+            let forgotten = outcomes.iter().map(|&(attempt, _)| attempt).collect();
+            let settle = Settle { outcomes, forgotten, drains: true, fence: None };
+            history.logs[key as usize].push((LogItem::Settle(settle), None));
+        }
+    }
+    history
+}
+
+/// Returns a store with the first `end` commands of `key`, and an undo log from `start` on.
+fn replay_log(history: &History, key: u8, (start, end): (usize, usize)) -> Store {
+    let (mut store, log) = (Store::new(0), &history.logs[key as usize]);
+    let apply_commands = |store: &mut Store, commands: &[(LogItem, _)]| {
+        for (item, _) in commands {
+            let time = CommandTime::with_first_use(1000, 1000);
+            store.apply_command(&item.encode_payload(&[key]), time, &mut DiscardingSink).unwrap();
+        }
+    };
+    apply_commands(&mut store, &log[..start]);
+    store.start_undo_log();
+    apply_commands(&mut store, &log[start..end]);
+    store
+}
+
+/// Returns the records and the queues of one store per key, which [`replay_log`] creates from its `bounds`.
+fn replay_prefixes(
+    history: &History,
+    bounds: &[(usize, usize)],
+) -> (Vec<BackupItem>, SalvagedQueues) {
+    let (mut items, mut queues) = (Vec::new(), SalvagedQueues::default());
+    for (key, &bounds) in (0..).zip(bounds) {
+        // The first part inherits the checksum, and the second the undo log of the key.
+        let parts = replay_log(history, key, bounds).split_at_keys(&[vec![key].into()]);
+        queues.add_store(&parts[0], &KeyInterval::from_key(&[KEY_COUNT + key]));
+        queues.add_store(&parts[1], &KeyInterval::from_key(&[key]));
+        items.extend(parts[1].iter_backup_items());
+    }
+    (items, queues)
+}
+
+/// Returns the value of each key, and the keys on which each request has a record.
+fn read_result(
+    mut items: Vec<BackupItem>,
+    effects: &QueueEffects,
+) -> (Vec<i64>, BTreeSet<(usize, u8)>) {
+    items.extend(effects.iter_backup_items());
+    let (mut values, mut records) = (vec![0; KEY_COUNT as usize], BTreeSet::new());
+    for BackupItem { key, record } in merge_items(items) {
+        match record {
+            RestoredRecord::Key { value: Some(value), .. } => {
+                values[key[0] as usize] = parse_counter(&value).unwrap()
+            }
+            RestoredRecord::Request { request_id, .. } => {
+                records.insert((parse_counter(&request_id).unwrap() as usize, key[0]));
+            }
+            _ => {}
+        }
+    }
+    (values, records)
+}
+
+fn generate_requests() -> impl Strategy<Value = Vec<Request>> {
+    let request = (btree_map(0..KEY_COUNT, -3..6i64, 1..4), vec(0..KEY_COUNT, 0..3));
+    vec(request.prop_map(|(deltas, settling_keys)| Request { deltas, settling_keys }), 1..20)
+}
+
+proptest! {
+    /// With `has_checkpoints`, the undo logs lack their first commands, and the rollback may fail.
+    #[test]
+    fn rollback_gives_prefixes_with_whole_transactions_and_names_each_shortened_key(
+        requests in generate_requests(),
+        indexes in vec(any::<(Index, Index)>(), KEY_COUNT as usize),
+        has_checkpoints: bool,
+    ) {
+        let history = create_history(&requests);
+        let bounds = Vec::from_iter(indexes.iter().zip(&history.logs).map(|((start, end), log)| {
+            let end = end.index(log.len() + 1);
+            (if has_checkpoints { start.index(end + 1) } else { 0 }, end)
+        }));
+        let (mut items, queues) = replay_prefixes(&history, &bounds);
+        let Some(rollback) = queues.roll_back_transactions() else {
+            prop_assert!(has_checkpoints);
+            return Ok(());
+        };
+        items.retain(|item| !rollback.is_discarded_item(item));
+        let (values, records) = read_result(items, &rollback.effects);
+        for (key, &(_, end)) in (0..).zip(&bounds) {
+            let indexes = history.logs[key as usize][..end].iter().filter_map(|&(_, index)| index);
+            let are_kept = Vec::from_iter(indexes.clone().map(|index| records.contains(&(index, key))));
+            prop_assert!(are_kept.is_sorted_by_key(|is_kept| !is_kept), "key {key}: {are_kept:?}");
+            prop_assert_eq!(are_kept.contains(&false), rollback.reverted_keys.contains_key(&[key][..]));
+            let applied = indexes.filter(|&index| records.contains(&(index, key)) && history.are_applied[index]);
+            for index in applied.clone() {
+                let is_whole = requests[index].deltas.keys().all(|&key| records.contains(&(index, key)));
+                prop_assert!(is_whole, "request {index} is partial");
+            }
+            prop_assert_eq!(values[key as usize], applied.map(|index| requests[index].deltas[&key]).sum::<i64>());
+        }
+    }
+}
+
+fn create_request(deltas: [(u8, i64); 2], settling_keys: &[u8]) -> Request {
+    Request { deltas: deltas.into(), settling_keys: settling_keys.into() }
+}
+
+/// Key 1 is from before the second transaction. The third one is on keys 2 and 3, which do not depend on it.
+/// The undo log of key 0 starts at `log_start`.
+fn check_rollback_of_second_transaction(log_start: usize) {
+    let history = create_history(&[
+        create_request([(0, 1), (1, 1)], &[0, 1]),
+        create_request([(0, 2), (1, 2)], &[0]),
+        create_request([(2, 4), (3, 4)], &[2]),
+    ]);
+    let (items, queues) = replay_prefixes(&history, &[(log_start, 4), (2, 2), (0, 2), (0, 1)]);
+    let rollback = queues.roll_back_transactions().expect("the rollback has failed");
+    assert_eq!(read_result(items, &rollback.effects).0, [1, 1, 4, 4]);
+}
+
+#[test]
+fn rollback_keeps_independent_transactions() {
+    check_rollback_of_second_transaction(2);
+}
+
+/// An expected failure: the snapshot of key 0 has the partial transaction.
+#[test]
+#[should_panic(expected = "the rollback has failed")]
+fn rollback_finds_a_whole_state_after_a_checkpoint() {
+    check_rollback_of_second_transaction(4);
+}
+
+/// The merged store has the part of key 1, and neither its checksum nor its timestamp. Reverting key 0 would give a checksum of 0.
+#[test]
+fn merged_store_prevents_a_rollback() {
+    let history = create_history(&[create_request([(0, 1), (1, 1)], &[0, 1])]);
+    let [first, second] = [0, 1].map(|key| replay_log(&history, key, (0, 2)));
+    let (mut queues, keys) = (SalvagedQueues::default(), KeyInterval::from_key(&[1]));
+    queues.add_store(&first, &KeyInterval::from_key(&[0]));
+    queues.add_store(&Store::merge_states([(&second, 1000); 2], &keys), &keys);
+    assert!(queues.roll_back_transactions().is_none());
+}
+
+/// Key 1 lacks the deposit to key 0, which is therefore void. Key 2 retains the outcome of a withdrawal that needs the deposit.
+#[test]
+fn applied_part_that_needs_a_voided_attempt_is_a_partial_transaction() {
+    let mut history = create_history(&[
+        create_request([(0, 5), (1, 5)], &[]),
+        create_request([(0, -3), (2, 3)], &[2]),
+    ]);
+    let (LogItem::Settle(settle), _) = &mut history.logs[2][1] else { panic!("expected a Settle") };
+    settle.forgotten.clear();
+    let (items, queues) = replay_prefixes(&history, &[(0, 2), (0, 0), (0, 2), (0, 0)]);
+    let rollback = queues.roll_back_transactions().unwrap();
+    assert_eq!(read_result(items, &rollback.effects).0, [0; 4]);
+    assert!(queues.resolve_queues(&KeySet::default()).has_partial_transaction);
+}
