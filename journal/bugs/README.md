@@ -43,6 +43,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A backup's further round releases all deferred drains at once](backups/further-pause-releases-all-drains.md) | Open |
 | C | [A chain with missing files displaced a whole one](backups/broken-chain-counts-as-kept.md) | Fixed |
 | C | [A deleted key of the target made the restore of an old backup refuse](backups/restore-refused-deleted-keys.md) | Fixed |
+| C | [A series run failed because another one had removed its chain](backups/series-removes-base-of-starting-run.md) | Fixed |
 | C | [A series run removed a running backup](backups/series-removes-running-backup.md) | Fixed |
 | C | [An interrupted backup delayed watch events by 17 s](backups/interrupted-backup-delays-watches.md) | Partly fixed after 0.4.0 |
 
@@ -449,7 +450,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A salvage dropped skipped writes that an intact directory had](salvage/salvage-skipped-writes.md) | Partly fixed at 0.3.0 |
 | A | [A salvage dropped skipped writes whose request records had expired](salvage/salvage-expired-record.md) | Fixed |
 | A | [A salvage evaluated version conditions without the version floor](salvage/salvage-lost-version-floor.md) | Fixed |
-| A | [A salvage of disk snapshots restores partial transactions](salvage/salvage-splits-transactions.md) | Fixed |
+| A | [A salvage of disk snapshots restores partial transactions](salvage/salvage-splits-transactions.md) | Partly fixed |
 | A | [A salvage replaced an acknowledged write by uncommitted attempts](salvage/salvage-uncommitted-attempt.md) | Fixed |
 | A | [A skipped write that had failed made a salvage drop a later one](salvage/salvage-inflated-version.md) | Fixed |
 | A | [A stale image or a later remnant replaced the last copy of a write](salvage/remnants-replaced.md) | Fixed |

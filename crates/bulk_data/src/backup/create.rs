@@ -184,6 +184,8 @@ impl BackupSource {
         manifest.position = self.store_position(&snapshot).await?;
         // The new receipt stands for the earlier links only if the cluster had theirs when it was stored.
         self.check_base(base).await?;
+        // A concurrent run of a series can have removed the base before this backup had claimed its location.
+        Manifest::load(&base.location).await?;
         manifest.base = Some(BaseReference {
             location: location.format_reference(&base.location)?,
             checksum: base.manifest.compute_checksum(),

@@ -160,7 +160,12 @@ impl BackupLocation {
             return Ok(Self::S3(S3Prefix::from_url(reference)?));
         }
         Ok(match self {
-            Self::Directory(own) => resolve_path(fs_err::canonicalize(own)?, reference).into(),
+            Self::Directory(own) => {
+                // A concurrent run of a series can have removed it.
+                let own = accept_absence(fs_err::canonicalize(own))?
+                    .ok_or_else(|| self.create_error("no such directory"))?;
+                resolve_path(own, reference).into()
+            }
             Self::S3(_) if Path::new(reference).is_absolute() => PathBuf::from(reference).into(),
             Self::S3(own) => Self::S3(own.replace_path(&resolve_path(own.get_path(), reference))),
         })

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use epochkv_client::AdminClient;
 
-use super::chain::Link;
+use super::chain::{Link, check_file_sizes};
 use super::create::{BackupSource, CreatedBackup};
 use super::location::BackupLocation;
 use super::manifest::{MANIFEST_FILE_NAME, Manifest};
@@ -66,14 +66,17 @@ async fn list_numbered_directories(location: &BackupLocation) -> Result<Vec<Numb
     Ok(directories)
 }
 
+fn get_next_number(directories: &[NumberedDirectory]) -> u64 {
+    directories.first().map_or(0, |latest| latest.number).saturating_add(1)
+}
+
 /// Returns the location that follows `directories`, the result of [`list_numbered_directories`] for `parent`.
 fn locate_next_directory(
     parent: &BackupLocation,
     directories: &[NumberedDirectory],
     now_ms: u64,
 ) -> BackupLocation {
-    let number = directories.first().map_or(0, |latest| latest.number).saturating_add(1);
-    parent.join_name(&format_name(number, now_ms))
+    parent.join_name(&format_name(get_next_number(directories), now_ms))
 }
 
 /// Returns the latest backup of the series, chain directory or backup at `location` that had finished at `before_ms`, or
@@ -104,7 +107,10 @@ pub(super) async fn find_latest_backup(
 
 /// Checks with one listing that `chain` has as many backups and bytes as `last` depends on. Reading a day's manifests
 /// one after another would take longer than the interval between two backups.
-async fn check_chain_size(chain: &BackupLocation, last: &Manifest) -> Result<()> {
+///
+/// Overlapping runs leave increments on which `last` does not depend. Those could make up for missing files, so only the
+/// manifests decide about such a chain.
+async fn check_chain_size(chain: &BackupLocation, last: &Link) -> Result<()> {
     let sizes = chain.list_files().await?;
     let (mut link_count, mut byte_count) = (0, 0);
     for (path, size) in &sizes {
@@ -116,12 +122,15 @@ async fn check_chain_size(chain: &BackupLocation, last: &Manifest) -> Result<()>
             byte_count += size;
         }
     }
-    let expected = last.measure_chain();
+    let expected = last.manifest.measure_chain();
     if link_count < expected.link_count || byte_count < expected.byte_count {
         return Err(chain.create_error(format!(
             "files are missing or truncated: link_count is {link_count} and byte_count is {byte_count}, expected {} and {}",
             expected.link_count, expected.byte_count
         )));
+    }
+    if link_count > expected.link_count {
+        check_file_sizes(&Link::load(last.location.clone()).await?.load_chain().await?).await?;
     }
     Ok(())
 }
@@ -132,7 +141,7 @@ async fn plan_increment(
     chain: &BackupLocation,
 ) -> Result<Option<(BackupLocation, Link)>> {
     let Some(base) = find_latest_backup(chain, None).await? else { return Ok(None) };
-    check_chain_size(chain, &base.manifest).await?;
+    check_chain_size(chain, &base).await?;
     source.check_base(&base).await?;
     let directories = list_numbered_directories(chain).await?;
     Ok(Some((locate_next_directory(chain, &directories, source.started_at_ms), base)))
@@ -199,6 +208,41 @@ pub async fn extend_series(
     if Manifest::find(series).await?.is_some() {
         return Err(series.create_error("this is one backup, and not a series"));
     }
+    loop {
+        if let Some(created) = add_backup(admin, series, options, progress).await? {
+            return Ok(created);
+        }
+    }
+}
+
+/// Returns the `result` of a backup into chain `chain_number` of `series`, or `None` if a concurrent run may have made it fail.
+/// A run that finishes a later chain can remove this one, and cannot see a writer that has not yet claimed its directory.
+async fn accept_concurrent_removal(
+    result: Result<CreatedBackup>,
+    (series, chain_number): (&BackupLocation, u64),
+    progress: &dyn ProgressReporter,
+) -> Result<Option<CreatedBackup>> {
+    let Err(error @ (Error::Io(_) | Error::InvalidBackup { .. })) = &result else {
+        return result.map(Some);
+    };
+    if let Ok(latest_chains) = list_numbered_directories(series).await
+        && let Some(latest) = latest_chains.first()
+        && latest.number > chain_number
+        && let Ok(Some(_)) = find_latest_backup(&latest.location, None).await
+    {
+        progress.report_notice(&format!("repeating the backup after a concurrent run: {error}"));
+        return Ok(None);
+    }
+    result.map(Some)
+}
+
+/// Makes one attempt of [`extend_series`]. See [`accept_concurrent_removal`] for `None`.
+async fn add_backup(
+    admin: &AdminClient,
+    series: &BackupLocation,
+    options: SeriesOptions,
+    progress: &dyn ProgressReporter,
+) -> Result<Option<CreatedBackup>> {
     let source = BackupSource::connect(admin).await?;
     let now_ms = source.started_at_ms;
     remove_abandoned_backups(series, now_ms).await?;
@@ -212,7 +256,8 @@ pub async fn extend_series(
     if let Some(chain) = chains.first().filter(is_recent) {
         match plan_increment(&source, &chain.location).await {
             Ok(Some((location, base))) => {
-                return source.write_backup(&location, Some(&base), progress).await;
+                let result = source.write_backup(&location, Some(&base), progress).await;
+                return accept_concurrent_removal(result, (series, chain.number), progress).await;
             }
             Ok(None) => {}
             Err(error @ (Error::InvalidBackup { .. } | Error::UnusableBase { .. })) => {
@@ -225,8 +270,12 @@ pub async fn extend_series(
         locate_next_directory(&locate_next_directory(series, &chains, now_ms), &[], now_ms);
     // An earlier run may have ended before its removal, and the volume may have room for only one further chain.
     remove_old_chains(&chains, &source, options, RemovalTime::BeforeFullBackup).await?;
-    let created = source.write_backup(&location, None, progress).await?;
-    remove_old_chains(&chains, &source, options, RemovalTime::AfterFullBackup).await?;
+    let result = source.write_backup(&location, None, progress).await;
+    let created =
+        accept_concurrent_removal(result, (series, get_next_number(&chains)), progress).await?;
+    if created.is_some() {
+        remove_old_chains(&chains, &source, options, RemovalTime::AfterFullBackup).await?;
+    }
     Ok(created)
 }
 
@@ -276,13 +325,11 @@ async fn remove_old_chains(
         match &last {
             Some(link) if source.describe_other_cluster(&link.manifest).is_some() => {}
             // A chain with missing files stays, because its earlier backups may be whole, but replaces no other.
-            Some(link) if kept_count > 0 => {
-                match check_chain_size(&chain.location, &link.manifest).await {
-                    Ok(()) => kept_count -= 1,
-                    Err(Error::InvalidBackup { .. }) => {}
-                    Err(error) => return Err(error),
-                }
-            }
+            Some(link) if kept_count > 0 => match check_chain_size(&chain.location, link).await {
+                Ok(()) => kept_count -= 1,
+                Err(Error::InvalidBackup { .. }) => {}
+                Err(error) => return Err(error),
+            },
             None if time == RemovalTime::BeforeFullBackup => {}
             _ if chain.created_at_ms > oldest_kept_ms => {}
             _ if has_running_backup(&chain.location, source.started_at_ms).await? => {}

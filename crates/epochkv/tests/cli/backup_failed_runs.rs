@@ -3,8 +3,12 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Once;
 use std::time::{Duration, SystemTime};
 
+use epochkv_bulk_data::{SeriesOptions, extend_series};
+
+use super::histories::ActivityHook;
 use super::runner::{Runner, run_command};
 use crate::common::get_binary_path;
 
@@ -124,6 +128,64 @@ async fn keep_chains_removes_no_chain_while_its_writer_runs() {
     file.unlock().unwrap();
     runner.run_line(format!("{FULL_BACKUP_LINE} --keep-chains 1"), 0);
     assert_eq!(list_entries(runner.get_path("series")).len(), 1);
+}
+
+/// A concurrent run has looked for writers before this one has claimed its directory, and removes the chain before or after that claim.
+#[tokio::test]
+async fn increment_whose_chain_a_concurrent_run_removes_continues_the_new_chain() {
+    let runner = start_source().await;
+    let (admin, series) =
+        (runner.cluster.create_admin_client().unwrap(), runner.get_path("series"));
+    runner.run_line(FULL_BACKUP_LINE, 0);
+    for is_removed_before_claim in [true, false] {
+        let hook = ActivityHook("copying ranges", Once::new(), || {
+            let directory = list_entries(list_entries(series.clone()).remove(0)).pop().unwrap();
+            fs::remove_file(directory.join("unfinished")).unwrap();
+            runner.run_line(format!("{FULL_BACKUP_LINE} --keep-chains 1"), 0);
+            assert!(!directory.exists());
+            if is_removed_before_claim {
+                fs::create_dir_all(&directory).unwrap();
+                File::create(directory.join("unfinished")).unwrap();
+            }
+        });
+        let options = SeriesOptions {
+            full_interval: Duration::MAX,
+            kept_chain_count: None,
+            takes_over: false,
+        };
+        let created = extend_series(&admin, &series.clone().into(), options, &hook).await.unwrap();
+        assert!(hook.1.is_completed() && created.base.is_some());
+        runner.run_line(format!("restore {} --dry-run", created.location), 0);
+        // The failed writer has not created the directories of the hook, so it leaves them.
+        let chains = list_entries(series.clone());
+        chains[..chains.len() - 1].iter().for_each(|chain| fs::remove_dir_all(chain).unwrap());
+    }
+}
+
+/// Two overlapping runs have the same base. The earlier one is no link of the chain, and is as large as a file that the chain loses.
+#[tokio::test]
+async fn increment_outside_the_chain_hides_no_missing_file() {
+    let runner = start_source().await;
+    let add_backup = |options: &str| {
+        let created = runner.run_json(format!("backup series --series {options}"), 0);
+        (runner.get_path(created["location"].as_str().unwrap()), !created["base"].is_null())
+    };
+    let (whole, _) = add_backup("");
+    let (full, _) = add_backup("--full-every 0s");
+    runner.run_line("put m --value-file value", 0);
+    let (overlapped, _) = add_backup("");
+    let [manifest, hidden] = ["manifest.json", "hidden"].map(|name| overlapped.join(name));
+    fs::rename(&manifest, &hidden).unwrap();
+    add_backup("");
+    fs::rename(&hidden, &manifest).unwrap();
+    assert!(add_backup("").1, "a chain with a further increment is still a base");
+
+    let get_size = |path: &PathBuf| path.metadata().unwrap().len();
+    fs::remove_file(list_entries(full).into_iter().max_by_key(get_size).unwrap()).unwrap();
+    let (_, is_increment) = add_backup("");
+    assert!(!is_increment, "the series has extended a chain that lacks a file");
+    add_backup("--full-every 0s --keep-chains 3");
+    assert!(whole.exists(), "a chain that lacks a file has displaced a whole one");
 }
 
 #[tokio::test]
