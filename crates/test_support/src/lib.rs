@@ -37,6 +37,15 @@ pub fn create_options(node_count: u32) -> ClusterOptions {
     }
 }
 
+/// Sets the `cluster_name` of every node that starts later.
+pub fn set_cluster_name(cluster: &ClusterController, cluster_name: &str) {
+    let path = cluster.get_layout().get_directory().join("state.json");
+    let mut state: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    state["cluster_name"] = cluster_name.into();
+    epochkv_storage::replace_file(&path, state.to_string().as_bytes()).unwrap();
+}
+
 /// Starts a cluster with [`create_options`].
 pub async fn start_cluster(node_count: u32) -> LocalCluster {
     start_cluster_with(create_options(node_count)).await

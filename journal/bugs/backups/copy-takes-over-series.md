@@ -9,9 +9,10 @@
 **Fix.** A manifest has the `cluster_name`. A base or an old chain must have the same ID and name. A series refuses any cluster but that of its latest backup, unless the operator passes `--take-over`. See [the design](../../one-history.md).
 
 **Cost.** Manifest version 5, which 0.4.0 cannot read. After a restore or a rename, the timer fails until the operator acts. Backups from below cluster version 6 have no name, so a copy can still take over a series whose latest backup is that old.
+Requiring `--take-over` there would stop every timer at the upgrade, and a name in those manifests would keep 0.4.0 from restoring them.
 
 ## Record
 
 - Class: A
 - State: Fixed
-- Test: `cli::histories::renamed_copy_neither_extends_nor_removes_the_chains_of_the_original`, `cli::backup_chains::base_of_the_source_is_refused_for_a_restored_cluster`
+- Test: `cli::histories::renamed_copy_neither_extends_nor_removes_the_chains_of_the_original`, `cli::backup_chains::base_of_the_source_is_refused_for_a_restored_cluster`, and the expected failure `upgrade::histories::series_of_version_5_refuses_a_renamed_copy`

@@ -8,7 +8,7 @@
 
 **Fix.** Every restore first reads the target's request records, which nodes at cluster version 6 [refuse to an earlier client](earlier-command-line-drops-transactions.md). So it ends before any write.
 
-**Cost.** A target of version 6 needs the new executable. A target below that version has no mark, of which `restore` gives notice.
+**Cost.** A target of version 6 needs the new executable. A target below that version has no mark, so `restore` [refuses it by default](interrupted-restore-is-healthy.md).
 
 ## Record
 

@@ -13,9 +13,10 @@ Sending a record again after its timeout would have added copies behind the same
 
 **Remaining.** With three nodes, the original case no longer failed, but had not finished after about 400 s, although its values need 256 s. The probable cause is that keepalives time out
 behind the queue: the records are then sent again, and a duplicate makes the restore read everything back. A steady 2 Mbit/s is untested.
+The restore also fails on a link that still carries bytes, if no record passes it in 30 s. The loader sees only results, so a fix needs the client to report the progress of its uploads; that was not built.
 
 ## Record
 
 - Class: B
 - State: Partly fixed
-- Test: `cli::slow_link::restore_finishes_although_its_records_wait_behind_a_link_that_has_slowed_down`
+- Test: `cli::slow_link::restore_finishes_although_its_records_wait_behind_a_link_that_has_slowed_down`, and the expected failure `restore_finishes_although_each_record_needs_longer_than_its_timeout`

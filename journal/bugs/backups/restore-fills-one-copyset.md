@@ -15,6 +15,7 @@ it could split and move. An import used the same sample. A restore also left req
 **Cost.** Many small records beside large ones start in fewer ranges, until those split by load. The effect on a load's duration was not measured.
 
 **Limits.** Copysets can differ by one part of about 32 MiB, or by the request records of one key, which no split divides. A load still starts if its split fails or has not settled in 20 s, and stops at the first `FULL`.
+Refusing it instead would also refuse the loads that fit, such as most beside a dead node. Smaller parts would need each node's limit, which the directory lacks.
 
 **Tests.** `import_and_restore_split_a_prefix_with_few_large_values` and `restore_splits_a_prefix_with_large_request_records` in `crates/epochkv/tests/cli/` fail without the fix.
 The unit tests of `pre_split.rs` cover each kind of item, and keys that exceed a range.
@@ -23,5 +24,5 @@ The unit tests of `pre_split.rs` cover each kind of item, and keys that exceed a
 
 - Class: B
 - State: Partly fixed at 0.3.0
-- Test: `import_and_restore_split_a_prefix_with_few_large_values`
+- Test: `import_and_restore_split_a_prefix_with_few_large_values`, and the expected failure `import_uses_the_room_of_both_nodes`
 - Cost of the fix: Small records beside large ones start in fewer ranges

@@ -16,6 +16,7 @@ An extension without a limit would let a stalled range or a slow link fill the q
 **Cost.** Watch events of transactions wait for an extended pause. The first round with a pause extends it only above 4,500 ranges.
 
 **Remaining.** That delay exceeds the promised 8 s. The role `read` cannot extend a pause, so its export still fails once a round takes longer.
+Letting it extend one would let any reader delay all watches. Both need a snapshot without a pause, which was not tried.
 
 **A distant command line.** Each round opens new connections for its pause, and waits only 1 s for the answer. A review suspected failures with TLS. Behind a proxy that charged two round trips per connection,
 backups of 8 ranges under transactions succeeded at round trips of 200, 400, 600 and 900 ms, in 4 to 20 s: the request outlasts that timeout. Exports without the role `admin`, which need the answer's delay, were not tried.
@@ -24,4 +25,4 @@ backups of 8 ranges under transactions succeeded at round trips of 200, 400, 600
 
 - Class: B
 - State: Partly fixed
-- Test: `any_replica_pauses_the_coordinator_and_extends_its_pause`, `pause_is_extended_only_during_progress_and_within_its_limit`, `only_an_administrator_extends_a_pause_and_only_its_own_running_one`
+- Test: `any_replica_pauses_the_coordinator_and_extends_its_pause`, `pause_is_extended_only_during_progress_and_within_its_limit`, `only_an_administrator_extends_a_pause_and_only_its_own_running_one`, and the expected failures `pause_outlasts_a_long_round` and `long_round_delays_no_watch_event_until_its_end`

@@ -31,4 +31,4 @@ bytes as a valid one, and refusing all would expire every watch at the upgrade.
 
 - Class: A
 - State: Fixed
-- Test: `upgrade::histories::cursor_expires_at_a_return_to_disk_snapshots_from_before_the_upgrade`, `call_from_below_version_6_names_a_boot_after_the_rise`, `cursor_outlasts_a_switch_during_a_checkpoint_and_a_restart`
+- Test: `upgrade::histories::cursor_expires_at_a_return_to_disk_snapshots_from_before_the_upgrade`, `call_from_below_version_6_names_a_boot_after_the_rise`, `cursor_outlasts_a_switch_during_a_checkpoint_and_a_restart`, and the expected failure `cursor_of_version_5_expires_at_a_return_to_disk_snapshots`

@@ -14,13 +14,15 @@ use super::{BackupGaps, BackupSummary};
 use crate::load::{KeySample, LoadClients, LoadObserver, split_ranges, write_commands};
 use crate::{Error, MAX_DECODED_RANGE_COUNT, ProgressReporter, Result};
 
-/// The operator's decisions about the [`BackupGaps`] of a backup.
+/// The operator's decisions about the [`BackupGaps`] of a backup, and about the target.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RestoreOptions {
     /// A Unix time after the creation of every ID that the source has executed. Earlier IDs without a record expire.
     pub expire_ids_before_ms: Option<u64>,
     /// Whether a backup with incomplete keys is restored.
     pub accepts_data_loss: bool,
+    /// Whether the target may be below cluster version 6, where nothing marks an unfinished restore.
+    pub accepts_earlier_version: bool,
 }
 
 impl RestoreOptions {
@@ -118,7 +120,7 @@ pub async fn restore_backup(
     if has_lifetimes || has_part_results {
         check_cluster_version(&admin.survey_cluster().await?, ClusterVersion::V5)?;
     }
-    let is_marked = target.start_restore().await?;
+    let is_marked = target.start_restore(options.accepts_earlier_version).await?;
     let version_floor = target.prepare_ranges(manifest).await?;
     split_ranges(admin, sample, progress).await;
     let mut observer = RestoreObserver {

@@ -186,9 +186,15 @@ impl<'a> Target<'a> {
         }
     }
 
-    /// Marks every range as unfinished until [`Self::resume_expiry`]. Returns false if the cluster version has no such mark.
-    pub async fn start_restore(&mut self) -> Result<bool> {
+    /// Marks every range as unfinished until [`Self::resume_expiry`]. Returns false if the cluster version has no such mark,
+    /// which is an error unless `accepts_earlier_version`.
+    pub async fn start_restore(&mut self, accepts_earlier_version: bool) -> Result<bool> {
         if !has_cluster_version(self.admin, ClusterVersion::V6).await? {
+            if !accepts_earlier_version {
+                return Err(Error::Precondition(
+                    "the cluster version is below 6, so an interrupted restore would look like a healthy cluster; upgrade every node, or pass --accept-earlier-version and discard the cluster unless the command exits with 0".into(),
+                ));
+            }
             self.progress.report_notice(
                 "below cluster version 6 a cluster does not report an unfinished restore; if this command is interrupted, discard the cluster",
             );

@@ -36,6 +36,9 @@ pub struct RestoreArguments {
     /// Restore a salvage that may lack acknowledged writes, including parts of transactions
     #[arg(long)]
     accept_data_loss: bool,
+    /// Restore into a cluster below version 6, which looks healthy after an interrupted restore
+    #[arg(long)]
+    accept_earlier_version: bool,
 }
 
 pub(super) fn parse_unix_ms(text: &str) -> Result<u64> {
@@ -47,11 +50,18 @@ pub async fn run_restore(
     arguments: RestoreArguments,
     connection: &ConnectionOptions,
 ) -> Result<()> {
-    let RestoreArguments { source, before, dry_run, expire_ids_before, accept_data_loss } =
-        arguments;
+    let RestoreArguments {
+        source,
+        before,
+        dry_run,
+        expire_ids_before,
+        accept_data_loss,
+        accept_earlier_version,
+    } = arguments;
     let options = RestoreOptions {
         expire_ids_before_ms: expire_ids_before,
         accepts_data_loss: accept_data_loss,
+        accepts_earlier_version: accept_earlier_version,
     };
     let selection = BackupSelection { before_ms: before, ..Default::default() };
     let outcome = Backup::open(&source, &selection, &Progress::start()).await;

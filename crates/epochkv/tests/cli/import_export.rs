@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
+use epochkv_local_cluster::ClusterOptions;
 use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -821,6 +822,37 @@ async fn import_and_restore_split_a_prefix_with_few_large_values() {
         runner.run_json("range list --prefix document/", 0).as_array().unwrap().len()
     });
     assert!(range_counts.iter().all(|&count| count >= 2), "range_counts {range_counts:?}");
+}
+
+/// Imports 16 MB into two nodes with one replica per range, each with room for 10 MiB.
+async fn check_import_that_needs_both_nodes(is_split: bool) {
+    let overrides = vec!["max_data_bytes=10485760".into(), "policy.split_writes_per_s=0".into()];
+    let runner =
+        Runner::start_with(ClusterOptions { overrides, ..common::create_options(2) }).await;
+    if is_split {
+        runner.run_line("range split key/400", 0);
+        common::wait_until("each node has one range", async || {
+            let ranges = runner.run_json("range list", 0);
+            ranges[0]["members"] != ranges[1]["members"]
+        })
+        .await;
+    }
+    let value = "v".repeat(20_000);
+    let rows: String = (0..800).map(|index| format!("key/{index:03},{value}\n")).collect();
+    runner.write_file("a.csv", format!("key,value\n{rows}"));
+    runner.run_line("import a.csv --max-rate 200", 0);
+}
+
+#[tokio::test]
+async fn import_into_split_ranges_uses_the_room_of_both_nodes() {
+    check_import_that_needs_both_nodes(true).await;
+}
+
+/// An expected failure: the split before a load leaves parts of up to 32 MiB, and the load stops at its first refusal.
+#[tokio::test]
+#[should_panic(expected = "max_data_bytes")]
+async fn import_uses_the_room_of_both_nodes() {
+    check_import_that_needs_both_nodes(false).await;
 }
 
 #[tokio::test]

@@ -83,10 +83,7 @@ impl Runner {
 
     /// Sets the `cluster_name` of every node that starts later.
     pub fn set_cluster_name(&self, cluster_name: &str) {
-        let path = self.cluster.get_layout().get_directory().join("state.json");
-        let mut state: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        state["cluster_name"] = cluster_name.into();
-        epochkv_storage::replace_file(&path, state.to_string().as_bytes()).unwrap();
+        common::set_cluster_name(&self.cluster, cluster_name);
     }
 
     pub fn get_path(&self, name: impl AsRef<OsStr>) -> PathBuf {

@@ -1,6 +1,7 @@
 //! A restore through a link that slows down.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,16 +15,13 @@ use tokio::time::Instant;
 use super::runner::Runner;
 use crate::common;
 
-const RECORD_COUNT: usize = 4_000;
 const VALUE_SIZE: usize = 20_000;
-/// The loader's window has grown to about this size when the link slows down.
-const FAST_BYTES: usize = 40_000_000;
-const SLOW_BYTES_PER_S: f64 = 600_000.0;
-/// They take longer than the timeout of a bulk request, 30 s.
-const SLOW_BYTES: usize = 20_000_000;
 
 /// The direction from all clients to the node.
 struct Uplink {
+    /// The offsets of the bytes that pass at `slow_bytes_per_s`.
+    slow_offsets: Range<usize>,
+    slow_bytes_per_s: f64,
     sent_bytes: usize,
     idle_at: Instant,
 }
@@ -32,8 +30,8 @@ impl Uplink {
     /// Returns when `size` further bytes have passed.
     fn schedule_bytes(&mut self, size: usize) -> Instant {
         self.sent_bytes += size;
-        if (FAST_BYTES..FAST_BYTES + SLOW_BYTES).contains(&self.sent_bytes) {
-            let duration = Duration::from_secs_f64(size as f64 / SLOW_BYTES_PER_S);
+        if self.slow_offsets.contains(&self.sent_bytes) {
+            let duration = Duration::from_secs_f64(size as f64 / self.slow_bytes_per_s);
             self.idle_at = self.idle_at.max(Instant::now()) + duration;
         }
         self.idle_at
@@ -59,11 +57,14 @@ async fn forward_connection(
     Ok(())
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restore_finishes_although_its_records_wait_behind_a_link_that_has_slowed_down() {
+async fn check_restore_through_uplink(
+    record_count: usize,
+    slow_offsets: Range<usize>,
+    slow_bytes_per_s: f64,
+) {
     let (source, value) = (Runner::start(1).await, "v".repeat(VALUE_SIZE));
     let mut csv = String::from("key,value\n");
-    (0..RECORD_COUNT).for_each(|index| writeln!(csv, "key/{index},{value}").unwrap());
+    (0..record_count).for_each(|index| writeln!(csv, "key/{index},{value}").unwrap());
     source.write_file("records.csv", csv);
     source.run_line("import records.csv", 0);
     source.run_line("backup backup", 0);
@@ -72,7 +73,12 @@ async fn restore_finishes_although_its_records_wait_behind_a_link_that_has_slowe
     let proxy_address = listener.local_addr().unwrap();
     let target = Runner::start(1).await;
     let node_address = target.cluster.load_cluster_file().unwrap().nodes.remove(0).grpc;
-    let uplink = Arc::new(Mutex::new(Uplink { sent_bytes: 0, idle_at: Instant::now() }));
+    let uplink = Arc::new(Mutex::new(Uplink {
+        slow_offsets,
+        slow_bytes_per_s,
+        sent_bytes: 0,
+        idle_at: Instant::now(),
+    }));
     let proxy_uplink = uplink.clone();
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
@@ -91,6 +97,19 @@ async fn restore_finishes_although_its_records_wait_behind_a_link_that_has_slowe
     target.run_line("cluster status --wait 1m", 0);
     let backup = source.get_path("backup");
     target.run_line(format!("restore {} --endpoints {proxy_address}", backup.display()), 0);
-    assert!(uplink.lock().unwrap().sent_bytes > RECORD_COUNT * VALUE_SIZE);
+    assert!(uplink.lock().unwrap().sent_bytes > record_count * VALUE_SIZE);
     assert_eq!(target.run_json("get key/0", 0)["value"], value);
+}
+
+/// The loader's window has grown to about 40 MB when the link slows down, for longer than the timeout of a bulk request, 30 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_finishes_although_its_records_wait_behind_a_link_that_has_slowed_down() {
+    check_restore_through_uplink(4_000, 40_000_000..60_000_000, 600_000.0).await;
+}
+
+/// An expected failure: the link keeps carrying bytes, but no record passes it within 30 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "no record had a result within timeout")]
+async fn restore_finishes_although_each_record_needs_longer_than_its_timeout() {
+    check_restore_through_uplink(20, 100_000..usize::MAX, 600.0).await;
 }

@@ -67,6 +67,6 @@ async fn only_a_backup_that_needs_version_5_is_refused_by_version_4() {
         assert!(output.status.code() == Some(3) && is_refused, "{line}: {output:?}");
     }
     // This restore needs an empty cluster, so it also shows that no refused one has written a key.
-    Release::Current.run_line(&target, &format_line("plain")).await;
+    Release::Current.run_line(&target, &(format_line("plain") + " --accept-earlier-version")).await;
     assert_eq!(Release::Current.run_line(&target, "get leg/1").await.trim_end(), "5");
 }

@@ -174,6 +174,39 @@ mod tests {
         assert!(pause.allows_drain(due_us, deadline_us), "the watch event is over 8 s late");
     }
 
+    /// Returns a pause that its client has extended each second of a round of 15 s, and the end of that round.
+    fn extend_pause_during_a_long_round(is_admin: bool) -> (DrainPause, u64) {
+        let mut pause = DrainPause::default();
+        pause.request_pause(1, is_admin, 0);
+        for time_s in 1..15 {
+            pause.apply_action(1, PauseAction::Extend, is_admin, time_s * SECOND_US);
+        }
+        (pause, 15 * SECOND_US)
+    }
+
+    /// An expected failure: only an administrator extends a pause, so a reader's export fails with tens of thousands of ranges.
+    #[test]
+    #[should_panic(expected = "a drain fails the round; is_admin false")]
+    fn pause_outlasts_a_long_round() {
+        for is_admin in [true, false] {
+            let (pause, end_us) = extend_pause_during_a_long_round(is_admin);
+            assert!(!pause.allows_drain(0, end_us), "a drain fails the round; is_admin {is_admin}");
+        }
+    }
+
+    /// An expected failure: a watch event waits for the whole extended pause.
+    #[test]
+    #[should_panic(expected = "the watch event is 15 s late; is_admin true")]
+    fn long_round_delays_no_watch_event_until_its_end() {
+        for is_admin in [false, true] {
+            let (pause, end_us) = extend_pause_during_a_long_round(is_admin);
+            assert!(
+                pause.allows_drain(0, end_us),
+                "the watch event is 15 s late; is_admin {is_admin}"
+            );
+        }
+    }
+
     #[test]
     fn only_an_administrator_extends_a_pause_and_only_its_own_running_one() {
         let find_end_s = |snapshot_id, is_admin, extension_s: u64| {
