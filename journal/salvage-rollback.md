@@ -33,7 +33,9 @@ The accounts must add up to 80. No booking that was acknowledged before the firs
 | 10, automatic, 0.6 s, 20 kB | 503 / 388, 112 | 315 / 315, 80 | 106 | 1.2 s, 2.9 s |
 | 10, automatic, 0.6 s, 50 kB | 591 / 441, 97 | 345 / 345, 80 | 138 | 2.8 s, 4.9 s |
 | 5, automatic, 0.3 s, 1 B | Complete | The same | | 0.2 s, 0.2 s |
-MORE_ROWS
+| 10, `leaderless-timestamp`, 0.3 s, 1 B | 452 / 370, 82 | 343 / 343, 80 | 65 | 0.4 s, 1.1 s |
+| 10, automatic, 0.6 s, 400 kB | 476 / 357, 80 | 265 / 265, 80 | 119 | 7.2 s, 15.6 s |
+| 10, automatic, 0.6 s, 100 kB, with a `max_log_bytes` of 4 MiB to force checkpoints | 559 / 452, 58 | The same, and reported as partial | | 1.0 s, 2.0 s |
 
 Up to 40 keys that are not reverted differ from the earlier result. The undo logs show the outcomes of attempts that other keys have forgotten, and which were therefore voided before.
 
