@@ -185,7 +185,13 @@ fn put_all_keys(runner: &Runner, value: &str) {
 async fn salvage_of_directories_from_different_moments_reverts_a_partial_transaction() {
     let runner = start_and_copy_second_node().await;
     put_all_keys(&runner, "first");
-    take_disk_snapshot(&runner, 2, "earlier");
+    wait_until("node 2 has logged the outcome of the first transaction", async || {
+        _ = fs::remove_dir_all(runner.get_path("half"));
+        take_disk_snapshot(&runner, 2, "earlier");
+        runner.run_line("salvage earlier -o half", 1);
+        read_export(&runner, "--from-backup half").matches(",first,").count() == 4
+    })
+    .await;
     put_all_keys(&runner, "second");
     runner.run_line("put a third", 0);
     KEYS.iter().for_each(|key| _ = runner.run_line(format!("put {key}/other kept"), 0));
