@@ -13,10 +13,13 @@ A start without the directory was rejected: it would skip the position files, an
 
 **Cost.** A start fails if one sync in the state directory takes over 20 s.
 
-**Remaining.** The kernel does not end a thread that waits for a file system under `fsfreeze`. On a frozen ext4 image the node logged the error after 20 s, and its process ended with status 1 at the thaw. The test uses a named pipe.
+**Remaining.** The kernel does not end a thread that waits for a file system under `fsfreeze`. On a frozen ext4 image the node logged the error after 20 s, and its process ended with status 1 at the thaw.
+
+**Tests.** The first test blocked only the cluster's record, with a named pipe. An independent review by a model judged that weaker than the script that it replaced.
+A second test now blocks the position file with a write lease, and both read a key after a later start.
 
 ## Record
 
 - Class: B
 - State: Fixed
-- Test: `start_fails_with_an_error_while_the_state_directory_blocks`
+- Test: `start_fails_with_an_error_while_the_state_directory_blocks`, `start_waits_for_a_blocked_position_file_until_the_timeout`

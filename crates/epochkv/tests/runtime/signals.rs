@@ -3,11 +3,11 @@
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 
-use epochkv_client::AdminClient;
+use epochkv_client::{AdminClient, Client};
 use epochkv_local_cluster::{PortBlock, initialize_cluster};
 use tonic::transport::Channel;
 use tonic_health::pb::HealthCheckRequest;
@@ -45,11 +45,13 @@ fn replace_cluster_record(directory: &Path) -> (PathBuf, Vec<u8>) {
     (path, record)
 }
 
-/// Starts the node of `command` as a cluster of its own, and stops it.
+/// Starts the node of `command` as a cluster of its own, writes one key, and stops it.
 async fn initialize_node(mut command: Command, port: u16) {
     let mut node = Process::spawn(command.stderr(Stdio::null()));
     let admin = AdminClient::new(create_client_options(port)).unwrap();
     initialize_cluster(&admin, None).await.unwrap();
+    let client = Client::connect(create_client_options(port)).await.unwrap();
+    client.put("key", "value").await.unwrap();
     assert!(node.stop(Signal::TERM).await.success());
 }
 
@@ -84,19 +86,71 @@ async fn sigterm_after_the_erasure_of_the_stop_record_writes_a_new_one() {
     assert!(counts_after_reboot(), "{}", fs::read_to_string(&log_path).unwrap());
 }
 
+async fn check_key(port: u16) {
+    let client = Client::connect(create_client_options(port)).await.unwrap();
+    assert_eq!(client.get("key").await.unwrap().value.unwrap(), "value");
+}
+
+/// Starts the node of `command`, and expects the error of a blocked state directory.
+async fn check_start_times_out(mut command: Command, log_path: &Path) {
+    let mut node = Process::spawn(command.stderr(fs::File::create(log_path).unwrap()));
+    assert_eq!(node.wait_for_exit().await.code(), Some(1));
+    let log = fs::read_to_string(log_path).unwrap();
+    assert!(log.contains("an access to the state directory has not returned within 20s"), "{log}");
+}
+
 #[tokio::test]
 async fn start_fails_with_an_error_while_the_state_directory_blocks() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
-    let create_command = || create_node_command(directory.path(), ports.get_base_port(), "");
-    initialize_node(create_command(), ports.get_base_port()).await;
-    let (path, _) = replace_cluster_record(&directory.path().join("state/epochkv"));
+    let port = ports.get_base_port();
+    let create_command = || create_node_command(directory.path(), port, "");
+    initialize_node(create_command(), port).await;
+    let (path, record) = replace_cluster_record(&directory.path().join("state/epochkv"));
+    check_start_times_out(create_command(), &directory.path().join("node.log")).await;
 
-    let log_path = directory.path().join("node.log");
-    let mut node = Process::spawn(create_command().stderr(fs::File::create(&log_path).unwrap()));
-    let _pipe = fs::OpenOptions::new().write(true).open(path).unwrap();
-    assert_eq!(node.wait_for_exit().await.code(), Some(1));
-    let log = fs::read_to_string(&log_path).unwrap();
-    assert!(log.contains("an access to the state directory has not returned within 20s"), "{log}");
+    fs::remove_file(&path).unwrap();
+    fs::write(path, record).unwrap();
+    let _node = Process::spawn(create_command().stderr(Stdio::null()));
+    check_key(port).await;
+}
+
+#[allow(unsafe_code)]
+fn call_fcntl(file: &fs::File, command: i32, argument: i32) -> i32 {
+    // SAFETY: The descriptor is open, and each command of the callers takes an integer.
+    let result = unsafe { libc::fcntl(file.as_raw_fd(), command, argument) };
+    assert!(result >= 0, "command {command}: {}", std::io::Error::last_os_error());
+    result
+}
+
+/// Takes a write lease on the position file in `directory`. Until the result is dropped, an `open` blocks as on a frozen file
+/// system, for at most the kernel's 45 s. A named pipe would not block, because the node opens this file for writing too.
+fn lease_position_file(directory: &Path) -> fs::File {
+    let mut paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.to_str().unwrap().contains("node-1-position-")).unwrap();
+    let file = fs::File::open(path).unwrap();
+    call_fcntl(&file, libc::F_SETLEASE, libc::F_WRLCK);
+    // Without an owner, the kernel sends no SIGIO to ask for the release.
+    call_fcntl(&file, libc::F_SETOWN, 0);
+    file
+}
+
+#[tokio::test]
+async fn start_waits_for_a_blocked_position_file_until_the_timeout() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortBlock::reserve(4).unwrap());
+    let (state_directory, port) = (directory.path().join("state/epochkv"), ports.get_base_port());
+    let create_command = || create_node_command(directory.path(), port, "");
+    initialize_node(create_command(), port).await;
+    let lease = lease_position_file(&state_directory);
+    check_start_times_out(create_command(), &directory.path().join("node.log")).await;
+    drop(lease);
+
+    // The next start is blocked too, and continues at the release.
+    let lease = lease_position_file(&state_directory);
+    let _node = Process::spawn(create_command().stderr(Stdio::null()));
+    let is_blocked = async || call_fcntl(&lease, libc::F_GETLEASE, 0) != libc::F_WRLCK;
+    common::wait_until("the node opens the position file", is_blocked).await;
+    drop(lease);
+    check_key(port).await;
 }
 
 /// A named pipe in place of the cluster's record holds the recovery.
