@@ -63,7 +63,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Failover failed behind a tunnel or load balancer, and for a malformed address](clients/failover-behind-proxies.md) | Fixed |
 | B | [No Rust client could connect behind two silent regions](clients/connect-behind-silent-regions.md) | Fixed |
 | B | [SIGTERM failed the calls of generated gRPC clients](clients/grpc-graceful-stop.md) | Fixed |
-| B | [Scans and large values never finished on a slow link](clients/slow-client-link.md) | Partly fixed at 0.3.0 |
+| B | [Scans and large values never finished on a slow link](clients/slow-client-link.md) | Fixed |
 | B | [The Python client failed once the main thread had returned](clients/python-worker-thread.md) | Fixed |
 | B | [The Rust client panicked with a huge timeout](clients/extreme-client-durations.md) | Fixed |
 | B | [With TLS, each Python watch opened a connection](clients/python-tls-watch-connections.md) | Fixed |

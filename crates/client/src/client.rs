@@ -18,6 +18,7 @@ use epochkv_kv::{
 use futures::Stream;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::scan::ScanProgress;
 use crate::{
     ClientOptions, Completion, CompletionSink, Error, Refusal, RefusalReason, Reply, Request,
     Submission,
@@ -246,14 +247,12 @@ impl Client {
 
     /// Reads one page. A `limit` of 0 selects the default page size.
     pub async fn scan(&self, scan: Scan) -> Result<ScanPage, Error> {
-        match self.execute(Request::Scan(scan)).await? {
-            Reply::Scan(page) => Ok(page),
-            _ => unreachable!("the dispatcher checks the reply's variant"),
-        }
+        self.read_page(scan, ScanProgress::default()).await
     }
 
     /// Streams the entries of all pages, starting with `scan`. Once the first page is consumed it reads ahead, in up
-    /// to 16 ranges at a time. With a `limit` of 0 the later pages have the largest size.
+    /// to 16 ranges at a time. With a `limit` of 0 the later pages have the largest size. The timeout of each
+    /// page restarts whenever another one arrives.
     pub fn scan_all(&self, scan: Scan) -> impl Stream<Item = Result<ScanEntry, Error>> + '_ {
         crate::scan::stream_entries(self, scan)
     }
@@ -280,17 +279,38 @@ impl Client {
     }
 
     /// Like [`Self::execute`], for an operation that has already used `elapsed` of its timeout, such as to connect.
-    pub async fn execute_after(
+    pub async fn execute_after(&self, request: Request, elapsed: Duration) -> Result<Reply, Error> {
+        self.execute_for_recipient(request, elapsed, Recipient::Future).await
+    }
+
+    /// Like [`Self::scan`], for one of the concurrent pages that share `progress`.
+    pub(crate) async fn read_page(
+        &self,
+        scan: Scan,
+        progress: ScanProgress,
+    ) -> Result<ScanPage, Error> {
+        let create_recipient = |sender| Recipient::Page(sender, progress);
+        match self
+            .execute_for_recipient(Request::Scan(scan), Duration::ZERO, create_recipient)
+            .await?
+        {
+            Reply::Scan(page) => Ok(page),
+            _ => unreachable!("the dispatcher checks the reply's variant"),
+        }
+    }
+
+    async fn execute_for_recipient(
         &self,
         mut request: Request,
         elapsed: Duration,
+        create_recipient: impl FnOnce(oneshot::Sender<Result<Reply, Error>>) -> Recipient,
     ) -> Result<Reply, Error> {
         request.assign_request_id(self.clock.get_time_ms());
         let request_id = request.find_request_id().cloned();
         let (sender, receiver) = oneshot::channel();
         self.admit_requests(1)?;
         // If the dispatcher is gone, this drops `sender`, which the receiver reports.
-        let _ = self.inputs.send(Input::Single(request, Recipient::Future(sender), elapsed));
+        let _ = self.inputs.send(Input::Single(request, create_recipient(sender), elapsed));
         receiver.await.unwrap_or_else(|_| {
             let error = Error::from(create_shutdown_refusal());
             Err(request_id.into_iter().fold(error, Error::into_unknown))

@@ -32,6 +32,7 @@ mod read_shedder;
 mod request;
 mod request_clock;
 mod scan;
+mod socket_monitor;
 mod transport;
 mod watch;
 

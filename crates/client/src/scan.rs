@@ -5,6 +5,8 @@
 //! it whether or not the directory is current.
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use bytes::Bytes;
 use epochkv_api::KeyInterval;
@@ -17,6 +19,20 @@ use crate::{Client, Error};
 
 /// The largest count of pages in flight. A page has about 1 MiB at most, and a node holds 32 MiB per connection.
 const MAX_PART_COUNT: usize = 16;
+
+/// When the latest page of a scan arrived. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct ScanProgress(Arc<Mutex<Option<Instant>>>);
+
+impl ScanProgress {
+    pub(crate) fn record_page(&self, now: Instant) {
+        *self.0.lock().expect("no holder of the lock panics") = Some(now);
+    }
+
+    pub(crate) fn get_page_time(&self) -> Option<Instant> {
+        *self.0.lock().expect("no holder of the lock panics")
+    }
+}
 
 /// The unread keys of an interval, with the request for their first page.
 struct Part {
@@ -33,6 +49,7 @@ struct Scanner<'a> {
     /// The start of the keys after all of `parts`, if there are any.
     unrequested_start: Option<Bytes>,
     has_read_page: bool,
+    progress: ScanProgress,
 }
 
 /// Streams the entries of `scan`.
@@ -41,8 +58,14 @@ pub(crate) fn stream_entries(
     scan: Scan,
 ) -> impl Stream<Item = Result<ScanEntry, Error>> + '_ {
     let unrequested_start = Some(scan.start.clone());
-    let scanner =
-        Scanner { client, scan, parts: VecDeque::new(), unrequested_start, has_read_page: false };
+    let scanner = Scanner {
+        client,
+        scan,
+        parts: VecDeque::new(),
+        unrequested_start,
+        has_read_page: false,
+        progress: ScanProgress::default(),
+    };
     let pages = stream::try_unfold(scanner, |mut scanner| async move {
         let entries = scanner.read_page().await?;
         Ok::<_, Error>(entries.map(|entries| (stream::iter(entries.into_iter().map(Ok)), scanner)))
@@ -84,6 +107,7 @@ impl Scanner<'_> {
 
     fn request_part(&self, start: Bytes, end: Option<Bytes>) -> Part {
         let (client, scan) = (self.client.clone(), Scan { start, end: end.clone(), ..self.scan });
-        Part { end, page: tokio::spawn(async move { client.scan(scan).await }) }
+        let progress = self.progress.clone();
+        Part { end, page: tokio::spawn(async move { client.read_page(scan, progress).await }) }
     }
 }

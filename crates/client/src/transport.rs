@@ -3,6 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until};
 use tonic::{
     Status,
@@ -10,16 +12,20 @@ use tonic::{
     service::{Interceptor, interceptor::InterceptedService},
     transport::{Certificate, Channel, ClientTlsConfig, Endpoint},
 };
+use tower::ServiceExt;
 
 use crate::cluster_identity::{AnyCluster, ClusterIdentity};
 use crate::request_clock::RequestClock;
+use crate::socket_monitor::SocketMonitor;
 use crate::{ClientOptions, Error, Refusal, RefusalReason, TlsOptions, proto};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The silence after which a ping is sent, and the time for its answer. Their sum is below the default
 /// [`ClientOptions::timeout`], so a request outlives a connection that the network has dropped without a reset.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
-const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The time for the answer to a ping on a connection with a [`SocketMonitor`].
+const MONITORED_KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The HTTP/2 flow-control window, sized for a link between regions.
 const WINDOW_SIZE: u32 = 8 << 20;
 /// Only a complete frame shows that a connection is not silent, so one must be short on a slow link too.
@@ -107,13 +113,35 @@ impl Connector {
         address: &str,
         (stream_size, connection_size): (u32, u32),
     ) -> Result<Connection, Refusal> {
-        let endpoint = self.create_endpoint(address).map_err(|error| {
-            Refusal::invalid(format!("endpoint {address:?} is invalid: {}", find_cause(&error)))
-        })?;
-        let channel = endpoint
+        let channel = self
+            .create_endpoint(address)?
             .initial_stream_window_size(stream_size)
             .initial_connection_window_size(connection_size)
             .connect()
+            .await
+            .map_err(|error| self.convert_connect_error(address, &error))?;
+        Ok(InterceptedService::new(channel, self.credentials.clone()))
+    }
+
+    /// Like [`Self::connect`], for a caller that keeps a call open, and drops the connection at the timeout of `monitor`.
+    pub(crate) async fn connect_with_monitor(
+        &self,
+        address: &str,
+        monitor: SocketMonitor,
+    ) -> Result<Connection, Refusal> {
+        let mut connector = HttpConnector::new();
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let wrap_socket = move |socket: TokioIo<TcpStream>| {
+            TokioIo::new(monitor.wrap_socket(socket.into_inner()))
+        };
+        let channel = self
+            .create_endpoint(address)?
+            .initial_stream_window_size(WINDOW_SIZE)
+            .initial_connection_window_size(WINDOW_SIZE)
+            .keep_alive_timeout(MONITORED_KEEPALIVE_TIMEOUT)
+            .connect_with_connector(connector.map_response(wrap_socket))
             .await
             .map_err(|error| self.convert_connect_error(address, &error))?;
         Ok(InterceptedService::new(channel, self.credentials.clone()))
@@ -140,15 +168,19 @@ impl Connector {
         Refusal::new(reason, message)
     }
 
-    fn create_endpoint(&self, address: &str) -> Result<Endpoint, tonic::transport::Error> {
+    fn create_endpoint(&self, address: &str) -> Result<Endpoint, Refusal> {
+        let convert_error = |error: tonic::transport::Error| {
+            Refusal::invalid(format!("endpoint {address:?} is invalid: {}", find_cause(&error)))
+        };
         let scheme = if self.tls.is_some() { "https" } else { "http" };
-        let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))?
+        let endpoint = Endpoint::from_shared(format!("{scheme}://{address}"))
+            .map_err(convert_error)?
             .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(KEEPALIVE_INTERVAL)
             .keep_alive_timeout(KEEPALIVE_TIMEOUT)
             .max_frame_size(MAX_FRAME_SIZE);
         match &self.tls {
-            Some(tls) => endpoint.tls_config(ClientTlsConfig::clone(tls)),
+            Some(tls) => endpoint.tls_config(ClientTlsConfig::clone(tls)).map_err(convert_error),
             None => Ok(endpoint),
         }
     }

@@ -20,6 +20,7 @@ mod request_body;
 mod requests;
 mod scan_queue;
 mod stream;
+mod upload_progress;
 mod watch;
 mod yielding_socket;
 

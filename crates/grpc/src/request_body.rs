@@ -100,6 +100,11 @@ impl<B: Body<Data = Bytes, Error: Into<tonic::codegen::StdError>> + Unpin> Messa
         }
     }
 
+    /// Returns whether a part of the next message has arrived.
+    pub fn has_partial_message(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
     fn accept_prefix(&mut self) -> Result<(), ReadError> {
         let mut prefix = &self.buffer[..];
         let (is_compressed, size) = (prefix.get_u8() != 0, prefix.get_u32() as usize);

@@ -42,10 +42,13 @@ use super::operator_log::OperatorLog;
 use super::request_body::{Message, MessageReader, PREFIX_SIZE, ReadError};
 use super::requests::{PreparedRequest, encode_outcome, prepare_request};
 use super::scan_queue::ScanQueue;
+use super::upload_progress::UploadProgress;
 
 /// The path of the call.
 pub const EXECUTE_PATH: &str = "/epochkv.v1.KeyValue/Execute";
 
+/// A batch without responses, with its prefix.
+const EMPTY_BATCH: Bytes = Bytes::from_static(&[0; PREFIX_SIZE]);
 const MAX_STREAMS_PER_CONNECTION: usize = 16;
 /// The payload size above which no further response joins a batch. Together with the largest
 /// response it stays below the 4 MiB that gRPC clients accept by default.
@@ -152,12 +155,23 @@ impl Session {
     ) {
         // The status with which the stream ends replaces the input, which frees what that has buffered.
         let mut input: Result<MessageReader, Status> = Ok(input);
+        let mut progress = (self.metadata.contains_key(proto::UPLOAD_PROGRESS_METADATA_KEY))
+            .then(UploadProgress::default);
         while input.is_ok() || self.requests.get_amount() > 0 {
             self.window_charge.set_size(0);
             self.scans.start_scans(!self.unsent.is_empty());
             let can_read = input.is_ok() && !self.pause_input();
             let read_message = poll_fn(|context| match &mut input {
-                Ok(input) if can_read => input.poll_message(context),
+                Ok(input) if can_read => {
+                    let message = input.poll_message(context);
+                    if let Some(progress) = &mut progress
+                        && progress.record_read(input.has_partial_message())
+                    {
+                        // A frame that is already in the channel has the same effect.
+                        let _ = output.try_send(Frame::data(EMPTY_BATCH));
+                    }
+                    message
+                }
                 Ok(input) => {
                     input.buffer_input(context);
                     Poll::Pending

@@ -12,18 +12,37 @@ node, and delays a write's first hedge by its size. Python gives a page that it 
 **Cost.** A write of 1 MiB fails over from a silent node after 5 s instead of 1 s. A Python scan can take one `attempt_timeout_s` longer to
 fail, and loses that time for every 16 ranges on a slow link.
 
-**Left open.** An upload that takes over 7 s can still lose its connection to the keep-alive, and a Rust scan needs a
-timeout in which 16 MiB arrive.
-
 **Tests.** `read_is_not_hedged_while_its_answer_arrives`, `scan_is_hedged_only_past_a_silent_node`,
 `first_hedge_of_a_write_waits_for_its_upload` and `test_pages_that_time_out_together_are_retried_one_at_a_time`.
 
-The expected failure for a slow upload is `slow_upload_times_out.py`, and that for a scan is `slow_scan_times_out.py`, in `tests/known_issues/tools/`.
+## Uploads of over 7 s
+
+**Cause.** The keep-alive's ping waits behind the upload, and hyper accepts only the answer to that ping as a sign of life. The node also sends nothing while a message is incomplete.
+
+**Fix.** A client that sets `epochkv-upload-progress` gets empty batches while one of its messages has been arriving for over 500 ms. The connection of an `Execute` stream ends after 7 s without any input.
+With a link of 100 kB/s, a `put` of 1 MB failed after its timeout of 25 s, and now succeeds. A connection that carries nothing was closed after 6.1 and 6.9 s, and now after 6.2 and 6.8 s. An idle one stays open.
+
+Three options were rejected without building them:
+
+- A keep-alive timeout that grows with the upload leaves a dead connection later.
+- Empty batches alone do not help if the ping has left before the first of them.
+- Counting an empty batch against hedges would save the copies. But reads would then wait behind the upload, and a write would stay on one node's slow link.
+
+**Cost.** One more header, and a clock reading per read of the socket. The node sees only complete frames of 64 KiB, and two must arrive within 5 to 7 s, so a connection needs about 0.25 Mbit/s. A node of 0.4.0 ignores the header.
+
+## Rust scans below 16 Mbit/s
+
+**Cause.** The timeouts of 16 pages started together, although the pages wait for each other on the link.
+
+**Fix.** Each page that arrives restarts the timeouts of the other pages of its scan. At 4 Mbit/s, a scan of 16 ranges failed after three of them, and now completes.
+Retrying a page alone, as Python does, does not work on a stream: the abandoned pages stay ahead of the retry.
+
+**Cost.** A scan of an unavailable range fails one timeout after its latest page, which is later than one timeout after the request.
 
 ## Record
 
 - Class: B
-- State: Partly fixed at 0.3.0
-- Test: `read_is_not_hedged_while_its_answer_arrives`
+- State: Fixed
+- Test: `read_is_not_hedged_while_its_answer_arrives`, `upload_that_outlasts_the_keepalive_succeeds`, `scan_whose_pages_outlast_the_timeout_together_succeeds`
 - Cost of the fix: A write of 1 MiB fails over from a silent node after 5 s instead of 1 s
 - ID in the customer's list: FB27

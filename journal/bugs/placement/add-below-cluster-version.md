@@ -20,6 +20,11 @@ and after the additions; a rise in between gives status 4. The status reports a 
 
 A check in the configuration log needs a new command, which the log cannot execute before the very rise that it must guard.
 
+Undoing the addition was tried on real processes. The removal after the race succeeds, but it is final: once the node was upgraded, `cluster add` refused
+its ID. That is worse than status 4, whose advice to upgrade the node needs no new ID.
+
+A check by the node that receives the command only narrows the race, because the rise can be in the log before that node has applied it. It was not built.
+
 ## Test
 
 `survey_counts_no_node_that_is_leaving_or_below_the_cluster_version` in `crates/epochkv/tests/cli/membership_guards.rs` covers the status. The

@@ -3,20 +3,8 @@
 import contextlib
 import socket
 import threading
-import time
 
 CHUNK_SIZE = 16384
-
-
-def create_rate_limiter(bytes_per_s):
-    """Returns a callback for `start_proxy`, with which all connections share `bytes_per_s`."""
-    lock = threading.Lock()
-
-    def delay_chunk(chunk):
-        with lock:
-            time.sleep(len(chunk) / bytes_per_s)
-
-    return delay_chunk
 
 
 def start_proxy(port, target_port, handle_request=len, handle_response=len):

@@ -12,7 +12,7 @@ use http_body_util::BodyExt;
 use prost::Message;
 use tokio::sync::mpsc;
 use tokio_stream::{StreamExt, wrappers::ReceiverStream};
-use tonic::{Streaming, codegen::http};
+use tonic::{Streaming, codegen::http, metadata::MetadataValue};
 use tower::ServiceExt;
 
 use super::{
@@ -23,6 +23,7 @@ use super::{
 use crate::{
     Error, ReadShedder, Refusal, RefusalReason,
     proto::{self, RequestBatch, ResponseBatch, key_value_client::KeyValueClient},
+    socket_monitor::SocketMonitor,
     transport::{Connection, Connector, MAX_RESPONSE_SIZE},
 };
 
@@ -368,8 +369,9 @@ impl StreamTask {
         let (sender, receiver) = mpsc::channel(CHANNEL_CAPACITY);
         let started_at = Instant::now();
         let monitor = SilenceMonitor::new(self.connector.options.hedge_delay);
-        let opening =
-            tokio::time::timeout(OPEN_TIMEOUT, self.open_stream(receiver, monitor.clone())).await;
+        let socket_monitor = SocketMonitor::new();
+        let opening = self.open_stream(receiver, monitor.clone(), socket_monitor.clone());
+        let opening = tokio::time::timeout(OPEN_TIMEOUT, opening).await;
         let (connection, responses) = opening.map_err(|_| {
             Error::unknown(format!("{} did not answer within {OPEN_TIMEOUT:?}", self.address))
         })??;
@@ -379,6 +381,9 @@ impl StreamTask {
             biased;
             result = self.receive_responses(responses, &monitor) => result,
             () = self.report_failures(connection, open_duration, &monitor) => Ok(()),
+            message = socket_monitor.wait_for_timeout() => {
+                Err(Error::unknown(format!("{} {message}", self.address)))
+            }
         }
     }
 
@@ -391,6 +396,10 @@ impl StreamTask {
             let ended = || Error::unknown(format!("{} ended the stream", self.address));
             let batch = responses.message().await?.ok_or_else(ended)?;
             self.partial_batch_time.set_time(None);
+            // An empty batch reports the progress of an upload, and does not show that the node can serve.
+            if batch.responses.is_empty() {
+                continue;
+            }
             monitor.record_responses(batch.responses.len());
             if self.events.send(Event::Responses(self.index, batch)).await.is_err() {
                 return Ok(());
@@ -420,13 +429,13 @@ impl StreamTask {
         &self,
         batches: mpsc::Receiver<RequestBatch>,
         monitor: SilenceMonitor,
+        socket_monitor: SocketMonitor,
     ) -> Result<(Connection, Streaming<ResponseBatch>), Error> {
         // A malformed address is no fault of the requests, which another node can take.
-        let connection = self.connector.connect(&self.address).await.map_err(|refusal| {
-            match refusal.reason {
-                RefusalReason::Invalid => Refusal::new(RefusalReason::Unavailable, refusal.message),
-                _ => refusal,
-            }
+        let connection = self.connector.connect_with_monitor(&self.address, socket_monitor).await;
+        let connection = connection.map_err(|refusal| match refusal.reason {
+            RefusalReason::Invalid => Refusal::new(RefusalReason::Unavailable, refusal.message),
+            _ => refusal,
         })?;
         let time = self.partial_batch_time.clone();
         let service = connection.clone().map_response(move |response: http::Response<_>| {
@@ -442,7 +451,10 @@ impl StreamTask {
             monitor.record_requests(batch.requests.len());
             batch
         });
-        Ok((connection, stub.execute(batches).await?.into_inner()))
+        let mut request = tonic::Request::new(batches);
+        (request.metadata_mut())
+            .insert(proto::UPLOAD_PROGRESS_METADATA_KEY, MetadataValue::from_static("1"));
+        Ok((connection, stub.execute(request).await?.into_inner()))
     }
 }
 

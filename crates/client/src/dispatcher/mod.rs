@@ -315,6 +315,7 @@ impl Dispatcher {
         for index in pending.iter_outstanding_connections() {
             self.router.connections[index].suspect_if_silent(self.now, hedge_delay.min(timeout));
         }
+        pending.update_deadline(timeout);
         if self.now < pending.deadline {
             // A node that answers other requests is slow, not failed, and a hedge adds to its cluster's load.
             let is_slow = pending

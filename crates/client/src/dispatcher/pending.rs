@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::connection::ConnectionIndex;
+use crate::scan::ScanProgress;
 use crate::{Completion, CompletionSink, Error, Refusal, Reply, Request};
 
 /// The low bits of a tag hold the request's index. The others hold a sequence number, so that the
@@ -24,6 +25,8 @@ const TICK: Duration = Duration::from_millis(10);
 /// Who gets a request's outcome.
 pub(crate) enum Recipient {
     Future(oneshot::Sender<Result<Reply, Error>>),
+    /// One of the concurrent pages of a scan.
+    Page(oneshot::Sender<Result<Reply, Error>>, ScanProgress),
     Sink(u64, CompletionSink),
 }
 
@@ -113,6 +116,15 @@ impl Pending {
         self.last_refusal = Some(Box::new(error.into_refusal()));
     }
 
+    /// Restarts the `timeout` of a page at the latest page of its scan, behind which it may have waited on a slow link.
+    pub(super) fn update_deadline(&mut self, timeout: Duration) {
+        if let Recipient::Page(_, progress) = &self.recipient
+            && let Some(page_at) = progress.get_page_time()
+        {
+            self.deadline = self.deadline.max(page_at + timeout);
+        }
+    }
+
     /// Delivers the outcome. A refusal becomes unknown if any attempt may have had an effect.
     pub(super) fn finish(self, now: Instant, outcome: Result<Reply, Refusal>) {
         let outcome = outcome.map_err(|refusal| match self.request.find_request_id() {
@@ -127,6 +139,12 @@ impl Pending {
         // A recipient that has stopped listening needs no outcome.
         match self.recipient {
             Recipient::Future(sender) => drop(sender.send(outcome)),
+            Recipient::Page(sender, progress) => {
+                if outcome.is_ok() {
+                    progress.record_page(now);
+                }
+                drop(sender.send(outcome));
+            }
             Recipient::Sink(tag, sink) => {
                 let attempt_count = self.attempt_count;
                 drop(sink.send(Completion { tag, outcome, attempt_count, completed_at: now }));

@@ -548,6 +548,35 @@ fn scan_is_hedged_only_past_a_silent_node() {
 }
 
 #[test]
+fn timeout_of_a_page_restarts_only_at_a_page_of_its_own_scan() {
+    let mut harness = Harness::new();
+    let progress = crate::scan::ScanProgress::default();
+    let [_, mut same_scan, mut other_scan] =
+        [progress.clone(), progress, Default::default()].map(|progress| {
+            let scan =
+                crate::Scan { start: "key".into(), end: None, limit: 0, omits_values: false };
+            let (sender, receiver) = oneshot::channel();
+            let recipient = Recipient::Page(sender, progress);
+            harness.dispatcher.in_flight_count.fetch_add(1, Ordering::Relaxed);
+            harness.dispatcher.handle_input(Input::Single(
+                Request::Scan(scan),
+                recipient,
+                Duration::ZERO,
+            ));
+            receiver
+        });
+    let attempts = harness.advance_time(Duration::ZERO);
+    let first = attempts.iter().min_by_key(|(_, request)| request.tag).unwrap();
+    harness.advance_time(5 * SECOND);
+    harness.respond(first, Reply::Scan(crate::ScanPage { entries: Vec::new(), next_start: None }));
+    harness.advance_time(9 * SECOND);
+    assert!(other_scan.try_recv().unwrap().is_err());
+    assert!(same_scan.try_recv().is_err(), "the page has ended 9 s after the latest one");
+    harness.advance_time(SECOND);
+    assert!(same_scan.try_recv().unwrap().is_err());
+}
+
+#[test]
 fn first_hedge_of_a_write_waits_for_its_upload() {
     let mut harness = Harness::new();
     let value = vec![0; 1 << 20].into();

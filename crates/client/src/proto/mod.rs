@@ -58,3 +58,5 @@ pub const TICKET_METADATA_KEY: &str = "epochkv-command-ticket";
 pub const CLUSTER_ID_METADATA_KEY: &str = "epochkv-cluster-id";
 /// The header with the `cluster_name` that the caller expects, in UTF-8.
 pub const CLUSTER_NAME_METADATA_KEY: &str = "epochkv-cluster-name-bin";
+/// The header of an `Execute` call whose client accepts empty batches while one of its own arrives slowly.
+pub const UPLOAD_PROGRESS_METADATA_KEY: &str = "epochkv-upload-progress";

@@ -10,6 +10,7 @@ mod peers;
 mod rotation;
 mod security;
 mod signals;
+mod slow_links;
 mod stalled_disk;
 
 use std::process::{Child, Command, ExitStatus, Stdio};
