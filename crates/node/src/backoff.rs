@@ -9,6 +9,8 @@ const NORMAL_DELAY_US: u64 = 30_000;
 pub(crate) const MAX_FACTOR: u64 = 8;
 /// The time constant with which the delay is forgotten. The work that was put off must not all be due at once.
 const DECAY_DURATION_US: u64 = 5_000_000;
+/// The same for work that cannot wait for that. It bridges a few ticks with short cycles.
+const SHORT_DECAY_DURATION_US: u64 = 500_000;
 /// The time between two of a node's policy switches while most peers are overloaded, before it is scaled twice.
 /// Switches can end the overload of a few nodes, such as one region's leaders, so that sets no limit.
 const POLICY_INTERVAL_US: u64 = 2_000;
@@ -25,7 +27,9 @@ pub(crate) fn scale_by_excess(duration_us: u64, delay_us: u64) -> u64 {
 pub(crate) struct Backoff {
     /// The decaying maximum of the delays of this node and its peers, without the slowest peer: a majority does without it.
     delay_us: u64,
-    /// The same with the slowest peer.
+    /// The same with [`SHORT_DECAY_DURATION_US`].
+    current_delay_us: u64,
+    /// Like `delay_us`, with the slowest peer.
     max_delay_us: u64,
     /// The same for the median of the peers.
     median_delay_us: u64,
@@ -54,12 +58,15 @@ impl Backoff {
         let own_delay_us = (1000 * u64::from(own_delay_ms)).max(wait_us);
         let get_peer_delay_us =
             |rank| 1000 * u64::from(*peer_delays_ms.iter().nth_back(rank).unwrap_or(&0));
-        for (held_us, delay_us) in [
-            (&mut self.max_delay_us, get_peer_delay_us(0).max(own_delay_us)),
-            (&mut self.delay_us, get_peer_delay_us(1).max(own_delay_us)),
-            (&mut self.median_delay_us, get_peer_delay_us(peer_delays_ms.len() / 2)),
+        let majority_delay_us = get_peer_delay_us(1).max(own_delay_us);
+        let median_delay_us = get_peer_delay_us(peer_delays_ms.len() / 2);
+        for (held_us, delay_us, decay_us) in [
+            (&mut self.max_delay_us, get_peer_delay_us(0).max(own_delay_us), DECAY_DURATION_US),
+            (&mut self.delay_us, majority_delay_us, DECAY_DURATION_US),
+            (&mut self.current_delay_us, majority_delay_us, SHORT_DECAY_DURATION_US),
+            (&mut self.median_delay_us, median_delay_us, DECAY_DURATION_US),
         ] {
-            let decayed_us = *held_us * DECAY_DURATION_US / (DECAY_DURATION_US + elapsed_us);
+            let decayed_us = *held_us * decay_us / (decay_us + elapsed_us);
             *held_us = delay_us.clamp(decayed_us, MAX_FACTOR * NORMAL_DELAY_US);
         }
     }
@@ -67,6 +74,11 @@ impl Backoff {
     /// Returns `duration_us`, times the factor by which the delay exceeds [`NORMAL_DELAY_US`].
     pub fn scale_duration(&self, duration_us: u64) -> u64 {
         scale_by_excess(duration_us, self.delay_us)
+    }
+
+    /// Like [`Self::scale_duration`], but the factor ends about a second after the overload.
+    pub fn scale_urgent_duration(&self, duration_us: u64) -> u64 {
+        scale_by_excess(duration_us, self.current_delay_us)
     }
 
     /// Like [`Self::scale_duration`], for a time after which a peer counts as failed. One overloaded peer lengthens it
@@ -134,6 +146,15 @@ mod tests {
             backoff.scale_duration(100)
         });
         assert_eq!(durations_us, [100, 100, 100, 100, 400]);
+    }
+
+    #[test]
+    fn factor_of_urgent_work_ends_soon_after_the_overload() {
+        let mut backoff = Backoff::default();
+        backoff.record_delays(900, Vec::new(), TICK_US, 0);
+        assert_eq!(backoff.scale_urgent_duration(100), 800);
+        (1..=12).for_each(|tick| backoff.record_delays(0, Vec::new(), TICK_US, tick * TICK_US));
+        assert_eq!((backoff.scale_urgent_duration(100), backoff.scale_duration(100)), (100, 630));
     }
 
     #[test]

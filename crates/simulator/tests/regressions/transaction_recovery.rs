@@ -10,7 +10,7 @@ use epochkv_node::{CopyRequest, NodeStatus, Refusal, Request, Response};
 use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
 
 use super::scripts::*;
-use super::transaction_origin::create_transaction;
+use super::transaction_origin::{create_transaction, find_max_latency_ms};
 
 /// Its range is the first. It starts with 10 units.
 pub const LEG: &str = "a-leg";
@@ -183,6 +183,78 @@ fn fence_releases_the_key_of_a_dead_origin() {
         assert!(counters.get_count("fence_proposed") > 0, "{:?}", cluster.protocol);
         assert_eq!(counters.get_count("key_stalled"), 0);
     }
+}
+
+/// Kills `node` for 5 s. Its closed connections start the recovery of its ranges, which no backoff delays.
+fn kill_and_report_exit(time_ms: u64, node: u32) -> Script {
+    let report_exit =
+        |peer| create_script(time_ms + 10, Action::ReportExit(NodeId(peer), NodeId(node)));
+    let reports = (1..=6).filter(|&peer| peer != node).flat_map(report_exit);
+    [inject_fault(time_ms, &[node], NodeFault::Kill, 5_000), reports.collect()].concat()
+}
+
+/// `RECORD` drains later attempts before the first inquiry, so it cannot show that the lost part is void.
+#[test]
+fn unclear_attempt_releases_its_key_without_a_periodic_settlement() {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let (origin, reader) = (cluster.leg_nodes[2], cluster.leg_nodes[0]);
+    let send_increment = |index: u64| {
+        let operations = [RECORD, "z-total"].map(|key| (key, create_addition(1)));
+        let request = Request::Transaction(create_transaction(index.to_string(), operations));
+        (
+            (BOOKING_MS + 50) * 1000 + index,
+            Action::SendOnce(NodeId(cluster.record_nodes[0]), request),
+        )
+    };
+    let read = Action::SendMeasured(NodeId(reader), Request::Get(LEG.into()));
+    let report = run_passing_scenario(cluster.create_scenario(&[
+        cut_links(BOOKING_MS, &[origin], &cluster.record_nodes, 5_000),
+        create_script(BOOKING_MS, Action::SendOnce(NodeId(origin), create_booking())),
+        kill_and_report_exit(BOOKING_MS + 50, origin),
+        (0..200).map(send_increment).collect(),
+        create_script(BOOKING_MS + 200, read),
+        create_script(BOOKING_MS + 2_000, Action::RecordEpoch),
+    ]));
+    assert_ne!(report.load_counters.get_count("attempt_unclear"), 0);
+    let latency_ms = find_max_latency_ms(&report, BOOKING_MS + 200);
+    assert!(latency_ms < 600, "Liveness at the end: latency_ms {latency_ms}");
+}
+
+/// The origin of a booking dies with the part of `RECORD`. It is a member of that range, so the first inquiry of its region
+/// is lost too. Before that, all nodes pause `pause_count` times, which raises the backoff.
+fn assert_dead_member_stalls_no_key(pause_count: u64) {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let pause_nodes = |index: u64| {
+        inject_fault(BOOKING_MS + 360 * index, &[1, 2, 3, 4, 5, 6], NodeFault::Pause, 340)
+    };
+    let booking_ms = BOOKING_MS + 1_600;
+    for &origin in &cluster.record_nodes {
+        let read = create_transaction("", ["a-probe", "z-probe"].map(|key| (key, Operation::Get)));
+        let counters = cluster.run_script(&[
+            (0..pause_count).flat_map(pause_nodes).collect(),
+            // This confirms the proposers.
+            create_script(
+                booking_ms - 300,
+                Action::SendOnce(NodeId(origin), Request::Transaction(read)),
+            ),
+            cut_links(booking_ms, &[origin], &cluster.record_nodes, 5_000),
+            create_script(booking_ms, Action::SendOnce(NodeId(origin), create_booking())),
+            kill_and_report_exit(booking_ms + 50, origin),
+            cluster.check_retry(booking_ms + 7_000),
+        ]);
+        assert_ne!(counters.get_count("fence_proposed"), 0, "origin {origin}");
+        assert_eq!(counters.get_count("key_stalled"), 0, "Liveness at the end: origin {origin}");
+    }
+}
+
+#[test]
+fn dead_member_stalls_no_key() {
+    assert_dead_member_stalls_no_key(0);
+}
+
+#[test]
+fn dead_member_stalls_no_key_after_all_nodes_have_paused() {
+    assert_dead_member_stalls_no_key(3);
 }
 
 /// The origin hears no report, while the replicas settle without it.

@@ -45,6 +45,12 @@ pub(super) struct Holder {
     pub is_coordinator: bool,
 }
 
+impl Holder {
+    pub fn coordinates_undecided_part(&self) -> bool {
+        self.is_coordinator && self.position.is_some()
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct AttemptState {
     /// The parts that have voted yes or no.
@@ -64,6 +70,8 @@ pub(super) struct AttemptState {
     /// The start of [`UNUSED_LIFETIME_US`].
     used_at_us: u64,
     pub next_inquiry_us: u64,
+    /// The time of the last round of inquiries, or 0.
+    pub inquired_at_us: u64,
     /// The rounds of inquiries so far.
     pub inquiry_count: u32,
 }
