@@ -79,8 +79,8 @@ Two thresholds decided their outcome, and any change of a frame's size moved the
 
 - A cycle of about 150 ms makes a monitor report a busy proposer as silent. Repeated late parts produced such cycles below the capacity. That is fixed. A rush to three times the capacity still causes one in its first second in
   about a third of the seeds, and the latency then exceeds the test's 1,500 ms.
-- The capacity of 6,000 parts/s is above `split_writes_per_s`, but a third of the keys ascend like a bulk load. So the sample decided whether the range split, in two of five seeds. Parts of it then moved to the origins, at 1.5 µs per byte. The tests now turn
-  splits by load off.
+- The capacity of 6,000 parts/s is above `split_writes_per_s`, but a third of the keys ascend like a bulk load. So the sample decided whether the range split, in two of five seeds. Parts of it then moved to the origins, at 1.5 µs per byte. The tests then turned
+  splits by load off. Most have them on again; [one fails with them](bugs/overload/split-under-overload-lowers-goodput.md).
 
 The cost per KiB also makes a closing take seconds. So the test of the cut uses a cost per queue event.
 

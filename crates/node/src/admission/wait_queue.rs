@@ -52,6 +52,8 @@ pub(crate) struct WaitQueue {
     taken_count: usize,
     /// The permitted wait, if a backlog at the capacity has shortened it.
     wait_limit_us: Option<u64>,
+    /// The wait that the backlog of an outage may still have. It shrinks as the permitted wait does.
+    backlog_wait_us: u64,
     /// Whether the last tick has refused a transaction.
     is_refusing: bool,
     ticked_at_us: u64,
@@ -73,6 +75,12 @@ impl WaitQueue {
     /// Permits a wait of at least `wait_us`, which had another cause than this queue.
     pub fn extend_wait_limit(&mut self, wait_us: u64) {
         self.wait_limit_us = self.wait_limit_us.map(|limit_us| limit_us.max(wait_us));
+    }
+
+    /// Records that a transaction has waited `outage_us` for an unavailable range. The backlog first drains fast, because
+    /// its settlements follow later. While those run the wait rises again, which is no new overload.
+    pub fn record_outage(&mut self, outage_us: u64) {
+        self.backlog_wait_us = self.backlog_wait_us.max(outage_us);
     }
 
     /// Returns whether overload makes the queue refuse transactions that have waited for less than `item`.
@@ -129,7 +137,10 @@ impl WaitQueue {
             .iter_first_items()
             .filter(|(submitter, _)| submitter.repeats_refused_requests());
         let wait_us = oldest.map(|(_, item)| now_us - item.arrived_at_us).max().unwrap_or(0);
-        let max_limit_us = wait_us + MAX_WAIT_INCREASE_US;
+        let share = (refused_count as f64 / removed_count.max(1) as f64).max(MIN_DRAIN_SHARE);
+        let decrease_us = (share * elapsed_us as f64) as u64;
+        self.backlog_wait_us = self.backlog_wait_us.saturating_sub(decrease_us);
+        let max_limit_us = wait_us.max(self.backlog_wait_us) + MAX_WAIT_INCREASE_US;
         self.wait_limit_us = match self.wait_limit_us {
             limit_us if !is_at_capacity || (refused_count == 0 && wait_us < MIN_WAIT_US) => {
                 limit_us
@@ -138,9 +149,6 @@ impl WaitQueue {
             }
             None => Some(max_limit_us),
             Some(limit_us) => {
-                let share =
-                    (refused_count as f64 / removed_count.max(1) as f64).max(MIN_DRAIN_SHARE);
-                let decrease_us = (share * elapsed_us as f64) as u64;
                 Some(limit_us.saturating_sub(decrease_us).clamp(MIN_WAIT_US, max_limit_us))
             }
         };

@@ -6,8 +6,9 @@ use epochkv_consensus::{NodeId, PinnedProtocol};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{
     Command, HoldAction, HoldLeg, HoldRequest, Operation, Transaction, TransactionOperation,
+    parse_counter,
 };
-use epochkv_node::Request;
+use epochkv_node::{Request, Response};
 use epochkv_simulator::{Action, CpuCosts, NodeFault, RunReport, Scenario};
 
 use super::scripts::*;
@@ -81,13 +82,13 @@ fn create_splitting_load_scenario(parts: &[Script]) -> Scenario {
 
 fn create_load_scenario(parts: &[Script]) -> Scenario {
     let mut scenario = create_splitting_load_scenario(parts);
-    // A split by load would move keys to the origins, and so change the capacity.
+    // A split by load can move keys to the origins, and so change the capacity.
     scenario.settings.policy.split_writes_per_s = 0;
     scenario
 }
 
 fn run_load(parts: &[Script]) -> RunReport {
-    run_passing_scenario(create_load_scenario(parts).with_delmora_regions(2))
+    run_passing_scenario(create_splitting_load_scenario(parts).with_delmora_regions(2))
 }
 
 /// Returns the sorted latencies of the requests of `times_ms` that have a result.
@@ -118,13 +119,13 @@ fn three_times_the_capacity_keeps_the_goodput_and_does_not_outlast_the_burst() {
     assert!(recovered_ms.last() < Some(&600), "latency_ms {:?}", recovered_ms.last());
 }
 
-#[test]
-fn bookings_of_twelve_keys_beyond_their_capacity_keep_the_goodput() {
+fn assert_twelve_keys_keep_the_goodput(create_scenario: fn(&[Script]) -> Scenario) {
     const WIDE_CAPACITY_PER_S: u64 = 400;
-    let report = run_load(&[
+    let scenario = create_scenario(&[
         send_wide_bookings(LOAD_START_MS..11_000, 900, 12),
         send_wide_bookings(11_000..14_000, 100, 12),
     ]);
+    let report = run_passing_scenario(scenario.with_delmora_regions(2));
     assert_eq!(report.load_counters.get_count("sim_response_unknown"), 0);
     let goodput_per_s = list_latencies_ms(&report, 6_000..11_000).len() as u64 / 5;
     assert!(goodput_per_s >= WIDE_CAPACITY_PER_S * 9 / 10, "goodput_per_s {goodput_per_s}");
@@ -133,15 +134,54 @@ fn bookings_of_twelve_keys_beyond_their_capacity_keep_the_goodput() {
     assert!(recovered_ms.last() < Some(&600), "latency_ms {:?}", recovered_ms.last());
 }
 
+#[test]
+fn bookings_of_twelve_keys_beyond_their_capacity_keep_the_goodput() {
+    assert_twelve_keys_keep_the_goodput(create_load_scenario);
+}
+
+/// An expected failure: about half of the goodput is lost.
+#[test]
+#[should_panic(expected = "goodput_per_s")]
+fn bookings_of_twelve_keys_keep_the_goodput_while_their_range_splits_by_load() {
+    assert_twelve_keys_keep_the_goodput(create_splitting_load_scenario);
+}
+
+/// Runs `bookings` on ten ranges of 15 nodes, which answer about 600 of twelve keys per second.
+fn run_on_several_proposers(bookings: Script) -> RunReport {
+    let keys = ["b", "c", "d3", "d4", "d5", "d6", "d7", "d8", "d9"].map(Into::into).into();
+    let split = send_command(0, 1, ConfigCommand::Split { keys, reason: "test".into() });
+    let parts = [split, bookings, create_script(9_000, Action::RecordEpoch)];
+    run_passing_scenario(create_load_scenario(&parts).with_delmora_regions(3))
+}
+
+/// Requires a result for each booking of a light load that follows `earlier_rate_per_s`.
+fn assert_later_bookings_succeed(earlier_rate_per_s: u64) {
+    let earlier = send_wide_bookings(LOAD_START_MS..6_000, earlier_rate_per_s, 12);
+    let later = send_wide_bookings(6_000..7_000, 250, 12);
+    let later_count = later.len();
+    let report = run_on_several_proposers([earlier, later].concat());
+    let result_count = list_latencies_ms(&report, 6_000..7_000).len();
+    assert_eq!(result_count, later_count, "bookings have failed");
+}
+
+/// The control of the next test.
+#[test]
+fn light_load_of_twelve_keys_fails_no_booking() {
+    assert_later_bookings_succeed(250);
+}
+
+/// An expected failure: the origins refuse new bookings until they have served the rush's backlog.
+#[test]
+#[should_panic(expected = "bookings have failed")]
+fn failures_end_with_a_rush_of_twelve_keys() {
+    assert_later_bookings_succeed(1_800);
+}
+
 /// An expected failure: the origins need about four seconds to shorten their queues.
 #[test]
 #[should_panic(expected = "answered bookings are slow")]
 fn rush_of_twelve_keys_on_several_proposers_is_answered_or_refused_promptly() {
-    let keys = ["b", "c", "d3", "d4", "d5", "d6", "d7", "d8", "d9"].map(Into::into).into();
-    let split = send_command(0, 1, ConfigCommand::Split { keys, reason: "test".into() });
-    let end = create_script(9_000, Action::RecordEpoch);
-    let parts = [split, send_wide_bookings(LOAD_START_MS..6_000, 1_800, 12), end];
-    let report = run_passing_scenario(create_load_scenario(&parts).with_delmora_regions(3));
+    let report = run_on_several_proposers(send_wide_bookings(LOAD_START_MS..6_000, 1_800, 12));
     let latency_ms = list_latencies_ms(&report, LOAD_START_MS..6_000).pop();
     assert!(latency_ms < Some(1_500), "answered bookings are slow: latency_ms {latency_ms:?}");
 }
@@ -208,6 +248,32 @@ fn holds_that_expire_under_overload_return_their_units_once() {
     assert_ne!(report.load_counters.get_count("transaction_shed"), 0);
 }
 
+/// Requires that half of the holds have returned their units 3 s after their expiry, beside `bookings`.
+fn assert_units_return_promptly(bookings: Script) {
+    let read = Action::SendMeasured(NodeId(4), Request::Get("leg".into()));
+    let report = run_load(&[send_holds(), bookings, create_script(EXPIRY_MS + 3_000, read)]);
+    let unit_count = report.scripted_responses.iter().find_map(|response| match response {
+        Some(Response::Get(read)) => parse_counter(read.value.as_deref()?),
+        _ => None,
+    });
+    let unit_count = unit_count.expect("the read has a result") as u64;
+    assert!(unit_count >= HOLD_COUNT / 2, "the units return late: unit_count {unit_count}");
+}
+
+/// The control of the next test.
+#[test]
+fn mass_expiry_returns_its_units_promptly_on_an_idle_cluster() {
+    assert_units_return_promptly(Script::new());
+}
+
+/// An expected failure: bookings come first, so the expiries get only the spare CPU time.
+#[test]
+#[should_panic(expected = "the units return late")]
+fn mass_expiry_returns_its_units_promptly_at_nine_tenths_of_the_capacity() {
+    let times_ms = EXPIRY_MS - 1_000..EXPIRY_MS + 3_000;
+    assert_units_return_promptly(send_bookings(times_ms, CAPACITY_PER_S * 9 / 10));
+}
+
 /// Panics with "bookings have failed" unless each request of `bookings` has a result in `report`.
 fn assert_all_have_results(report: &RunReport, bookings: &Script) {
     let failure_count = bookings.len() - list_latencies_ms(report, 0..u64::MAX).len();
@@ -228,17 +294,37 @@ fn bookings_wait_for_a_majority_that_is_cut_off_briefly() {
     }
 }
 
-/// The cost is per queue event, because that per KiB would make the recovery a hundred times as costly as on processes.
+/// Returns five nodes with `bookings` and `faults`. The cost is per queue event, because that per KiB would make the
+/// recovery a hundred times as costly as on processes.
+fn create_outage_scenario(bookings: &Script, faults: Script) -> Scenario {
+    let mut scenario = create_load_scenario(&[bookings.clone(), faults]).with_delmora_regions(1);
+    scenario.cpu_costs = CpuCosts { frame_kib_us: 50, queue_event_us: 60, ..scenario.cpu_costs };
+    scenario.duration_us += 3_000_000;
+    scenario
+}
+
 /// No client retries here, so the nodes' timeout stands for the client's.
 #[test]
 fn bookings_at_seven_tenths_of_the_capacity_wait_for_a_majority_that_is_cut_off_briefly() {
     let bookings = send_bookings(LOAD_START_MS..10_000, CAPACITY_PER_S * 7 / 10);
     let cut = inject_fault(5_000, &[1, 2, 3], NodeFault::Isolation, 1_400);
-    let mut scenario = create_load_scenario(&[bookings.clone(), cut]).with_delmora_regions(1);
-    scenario.cpu_costs = CpuCosts { frame_kib_us: 50, queue_event_us: 60, ..scenario.cpu_costs };
+    let mut scenario = create_outage_scenario(&bookings, cut);
     scenario.settings.request_timeout_ms = 6_000;
-    scenario.duration_us += 3_000_000;
     assert_all_have_results(&run_passing_scenario(scenario), &bookings);
+}
+
+/// The faults of `workloads/transactions/large-switch.toml`. The settlements of the backlog lengthen the wait again, about
+/// 3 s after the range has returned.
+#[test]
+fn backlog_of_a_large_switch_is_not_refused_as_overload() {
+    let bookings = send_bookings(LOAD_START_MS..14_000, CAPACITY_PER_S * 7 / 10);
+    let faults = [
+        inject_fault(6_000, &[3, 4, 5], NodeFault::Isolation, 1_400),
+        inject_fault(7_300, &[4], NodeFault::Kill, 10_000),
+    ];
+    let report = run_passing_scenario(create_outage_scenario(&bookings, faults.concat()));
+    assert_eq!(report.load_counters.get_count("transaction_shed"), 0);
+    assert_all_have_results(&report, &bookings);
 }
 
 #[test]
