@@ -272,9 +272,10 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Switches and retries sustained an overload](overload/sustained-overload.md) | Partly fixed at 0.3.0 |
 | B | [The policy's switches overload a cluster that served its load before them](overload/policy-ignores-cpu-time.md) | Open |
 | C | [A node without any pending request refused requests as overloaded](overload/answered-requests-count-as-load.md) | Fixed |
+| C | [A split by load under an overload of wide transactions halves their goodput](overload/split-under-overload-lowers-goodput.md) | Open |
 | C | [Slow uploads keep other clients' large writes refused](overload/slow-uploads-starve-writes.md) | Open at 0.3.0 |
 | C | [The goodput falls for some seconds when the load rises just above the capacity](overload/goodput-dips-above-capacity.md) | Open |
-| C | [The inquiries' backoff lets keys count as stalled](overload/inquiry-backoff-stalls-keys.md) | Open |
+| C | [The inquiries' backoff lets keys count as stalled](overload/inquiry-backoff-stalls-keys.md) | Fixed after 0.4.0 |
 
 ## placement
 
@@ -574,8 +575,10 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [While a minority was down, its regions lost over half of their conditional transactions](transactions/key-limit-starves-origins.md) | Fixed after 0.4.0 |
 | C | [A burst of transactions that check one common key took several round trips](transactions/key-limit-delays-common-check.md) | Fixed after 0.4.0 |
 | C | [A retry with the hold's UUID in another case gets `id_mismatch`](transactions/retry-with-other-case-of-hold-id.md) | Open |
+| C | [A sell-out with cancellations delays bookings for seconds if votes travel slowly](transactions/sell-out-with-slow-votes-delays-bookings.md) | Open |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
 | C | [Conditional transactions on two hot keys may have lost 10 to 20% of their rate](transactions/lower-chain-throughput.md) | Open |
+| C | [Small limits of admission admit fewer keys in transactions than in single writes](transactions/small-limits-void-attempts.md) | Open |
 | C | [Transactions on common keys starved under a strict `leaderless` pin](transactions/starvation-in-dependency-order.md) | Fixed after 0.4.0 |
 | C | [Two releases with one request ID collide on a shared counter](transactions/release-id-collides-on-leg.md) | Open |
 | C | [`stalled-key` advised restoring a majority that was not lost](transactions/stalled-key-blames-majority.md) | Fixed after 0.4.0 |

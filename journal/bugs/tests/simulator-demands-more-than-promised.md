@@ -16,7 +16,7 @@ A timeout that restarts at each result was rejected, because it would accept one
 **Cost.** None for the product. Two checks are looser: a run with over 120 open writes per unit of the backlog has more time, and the ranges' digests may be of different moments.
 
 **Left open.** Seed 50174076 of `transaction-recovery` showed slow progress of the product. With `max_range_backlog` 8, each part of a transaction is admitted by itself, and one refused part voids the attempt.
-That seed passes now, and so did 900 others with that backlog, so no test shows it. The rule is unchanged, and no fix was tried.
+That seed passes now, and so did 900 others with that backlog, but [a script shows it](../transactions/small-limits-void-attempts.md). The rule is unchanged.
 
 ## Record
 

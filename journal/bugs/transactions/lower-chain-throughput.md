@@ -23,4 +23,4 @@ With that target, the whole latency of the 90 loops (270 to 285 ms) is below it,
 
 - Class: C
 - State: Open
-- Test: None; the simulator does not show it
+- Test: `conditional_puts_at_nine_tenths_of_the_capacity_of_their_keys_are_not_refused` passes, because the simulator does not show the bug. No test shows it: a timed one could not resolve 10% on a shared machine.

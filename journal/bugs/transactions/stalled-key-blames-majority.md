@@ -8,6 +8,8 @@ Reported by a model.
 
 **Fix.** The advice names both causes.
 
+**Cost.** None at run time. The advice is longer, and an operator must still check which cause applies.
+
 ## Record
 
 - Class: C

@@ -42,6 +42,7 @@ mod transaction_recovery;
 mod transaction_routing;
 mod transaction_rules;
 mod transaction_slow_nodes;
+mod transaction_small_limits;
 mod transaction_waits;
 mod transfers;
 mod version_rise;

@@ -144,12 +144,36 @@ fn delay_links(links: impl IntoIterator<Item = (u32, u32)>) -> Script {
     links.into_iter().flat_map(delay_link).collect()
 }
 
+fn run_bookings_with_slow_votes(cancellations: Script) -> RunReport {
+    let links = (1..=6).flat_map(|sender| (1..=6).map(move |receiver| (sender, receiver)));
+    run_load(4, &[delay_links(links), send_bookings(4, 1_500), cancellations], 350)
+}
+
 #[test]
 fn alignment_of_cancellations_grows_if_votes_travel_slowly() {
-    let links = (1..=6).flat_map(|sender| (1..=6).map(move |receiver| (sender, receiver)));
-    let load = [delay_links(links), send_bookings(4, 1_500), send_cancellations(4, 500)];
-    let latency_ms = find_max_latency_ms(&run_load(4, &load, 350), LOAD_MS.start);
+    let report = run_bookings_with_slow_votes(send_cancellations(4, 500));
+    let latency_ms = find_max_latency_ms(&report, LOAD_MS.start);
     assert!(latency_ms < 2_000, "Liveness at the end: latency_ms {latency_ms}");
+}
+
+fn assert_steady_bookings_are_prompt(report: &RunReport) {
+    let bookings = iter_main_requests(report).filter(|item| item.time_us > STEADY_MS.start * 1000);
+    let latency_us = bookings.map(|booking| booking.latency_us.unwrap_or(u64::MAX)).max();
+    let latency_us = latency_us.expect("the load has bookings");
+    assert!(latency_us < 500_000, "steady bookings are slow: latency_us {latency_us}");
+}
+
+/// The control of the next test.
+#[test]
+fn sold_out_bookings_are_prompt_if_votes_travel_slowly() {
+    assert_steady_bookings_are_prompt(&run_bookings_with_slow_votes(Script::new()));
+}
+
+/// An expected failure: the backlog from the moment of the sell-out lasts for over two seconds.
+#[test]
+#[should_panic(expected = "steady bookings are slow")]
+fn alignment_of_cancellations_ends_the_backlog_within_a_second_if_votes_travel_slowly() {
+    assert_steady_bookings_are_prompt(&run_bookings_with_slow_votes(send_cancellations(4, 500)));
 }
 
 /// Nodes 1 and 4 share a region. Their slow link makes each send the parts of the other's range to another region.
@@ -180,6 +204,14 @@ fn conditional_puts_beyond_the_capacity_of_their_keys_keep_its_goodput() {
         let result_count = result_times_ms.filter(|time_ms| STEADY_MS.contains(time_ms)).count();
         assert!(result_count >= 180, "Liveness at {rate_per_s} per s: result_count {result_count}");
     }
+}
+
+/// The limit per key must leave the rate of a chain to its exchanges of votes, which permit 100 per second.
+#[test]
+fn conditional_puts_at_nine_tenths_of_the_capacity_of_their_keys_are_not_refused() {
+    let report = run_load(2, &[send_conditional_puts(2, 90)], 100);
+    let latency_ms = find_max_latency_ms(&report, LOAD_MS.start);
+    assert!(latency_ms < 500, "Liveness at the end: latency_ms {latency_ms}");
 }
 
 /// The time of a burst, at the end of the load.
