@@ -14,6 +14,15 @@ then closed the window for ten ticks, and the stall's latency slowed the pace. T
 The backlog first drains at over twice the offered rate, because its settlements follow later, and the permitted wait followed it down. The settlements then made the wait rise again, which counted as a new overload.
 The permitted wait now follows the backlog only down to 750 ms more than the outage, less a tenth of the time since. None of the twelve seeds refuses a booking, and overloads without an outage run as before.
 
+Five processes ran that workload at 2,200 bookings/s, alternately, on six CPUs of a saturated machine. Every check passed. Failed of 32,994:
+
+| | After | Before | After | Before | After | Before |
+|---|---|---|---|---|---|---|
+| All bookings | 1,922 | 7,984 | 118 | 43 | 114 | 1,207 |
+| Requests from 5 s after the cut on, with reads | 398 | 2,195 | 0 | 0 | 0 | 879 |
+
+So the bookings that arrive during the outage still fail there: their median latency is 3 s or more, and the generator's limit is 5 s.
+
 **Cost.** An overload that starts within ten times the length of an outage begins with a wait that is longer by up to that length. A transaction can wait for 3.5 s before its refusal, instead of 2 s. Overload takes about a second longer to reach its short wait.
 
 **What remains.** If the nodes that are left after the fault have no spare capacity, the backlog does not drain, and is refused some seconds later. The large switch with
