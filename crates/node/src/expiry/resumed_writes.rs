@@ -17,7 +17,7 @@ use super::confirmations::{
 };
 use super::{RESUMED_TOKEN_FLAG, create_request_id};
 use crate::clock::duration_writes::WithheldWrite;
-use crate::clock::durations::MAX_UNCORRECTED_EXCESS_MS;
+use crate::clock::durations::EXPIRY_DELAY_MS;
 use crate::context::NodeContext;
 use crate::format::{DurationMessage, DurationQuery, PeerMessage};
 use crate::requests::{Caller, InternalResponse};
@@ -106,7 +106,7 @@ impl Queries {
             return is_overdue.then_some(Action::ReadAgain);
         };
         let corrected_ms = unix_ms + end_us.saturating_sub(now_us).div_ceil(1000);
-        if end_us <= now_us || corrected_ms <= deadline_ms + MAX_UNCORRECTED_EXCESS_MS {
+        if end_us <= now_us || corrected_ms <= deadline_ms + EXPIRY_DELAY_MS {
             return Some(Action::Finish);
         }
         // Further answers can lower the end.

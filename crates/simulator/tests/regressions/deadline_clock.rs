@@ -350,12 +350,12 @@ fn conditions_on_a_duration_compare_the_true_times() {
     }
 }
 
-/// The duration ends 20 s after [`RESUME_MS`], and its first deadline is early by `stop_ms`.
-fn postpone_early_deadline(stop_ms: u64, ttl_ms: u64) -> RunReport {
+/// The duration ends 20 s after [`RESUME_MS`], and its first deadline is early by the length of `pause`.
+fn postpone_early_deadline(pause: Script, ttl_ms: u64) -> RunReport {
     let (expiry, condition) = (Expiry::from_ttl_ms(ttl_ms), ExpiryCondition::Later);
     let change = LifetimeOperation::SetExpiry { expiry, condition, returns_previous: false };
     let script = [
-        pause_machine(stop_ms),
+        pause,
         send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(20_000)),
         send_write(RESUME_MS + 1_500, "lock", change),
         poll_key("lock", RESUME_MS + 14_000..RESUME_MS + 23_000),
@@ -363,30 +363,45 @@ fn postpone_early_deadline(stop_ms: u64, ttl_ms: u64) -> RunReport {
     run_script(LEADER, &script)
 }
 
-/// The short suspension gets no correction, so its condition is met.
+/// The last deadline gets no correction, so its condition is met.
 #[test]
 fn later_deadline_shortens_no_duration_that_started_after_a_suspension() {
-    for (stop_ms, ttl_ms) in [(8_000, 15_000), (400, 18_120)] {
-        let report = postpone_early_deadline(stop_ms, ttl_ms);
+    for (pause, ttl_ms) in [
+        (pause_machine(8_000), 15_000),
+        (pause_machine(400), 18_120),
+        (pause_machine_and_kill_node(400), 18_120),
+    ] {
+        let report = postpone_early_deadline(pause, ttl_ms);
         assert_change_time(&report, None, RESUME_MS + 20_000..RESUME_MS + 22_000);
     }
 }
 
 #[test]
 fn condition_compares_the_true_end_of_a_duration_that_started_after_a_suspension() {
-    let statuses = &list_write_statuses(&postpone_early_deadline(8_000, 15_000))[3..];
+    let statuses =
+        &list_write_statuses(&postpone_early_deadline(pause_machine(8_000), 15_000))[3..];
     assert!(
         statuses == [WriteStatus::ConditionFailed],
         "Response at the end: the condition has {statuses:?}"
     );
 }
 
-/// A known issue: a deadline that is early by up to 500 ms is not corrected.
 #[test]
-#[should_panic(expected = "the condition has [Applied]")]
 fn condition_compares_the_true_end_of_a_duration_that_started_after_a_short_suspension() {
-    let statuses = &list_write_statuses(&postpone_early_deadline(400, 18_120))[3..];
-    assert!(statuses == [WriteStatus::ConditionFailed], "the condition has {statuses:?}");
+    let statuses = &list_write_statuses(&postpone_early_deadline(pause_machine(400), 18_120))[3..];
+    assert!(
+        statuses == [WriteStatus::ConditionFailed],
+        "Response at the end: the condition has {statuses:?}"
+    );
+}
+
+/// A known issue: the members do not correct a deadline that is early by up to 500 ms.
+#[test]
+#[should_panic(expected = "the condition has Some(Applied)")]
+fn condition_compares_the_true_end_of_a_duration_whose_resumed_origin_has_failed() {
+    let report = postpone_early_deadline(pause_machine_and_kill_node(400), 18_120);
+    let status = list_write_statuses(&report).pop();
+    assert!(status == Some(WriteStatus::ConditionFailed), "the condition has {status:?}");
 }
 
 #[test]
@@ -510,10 +525,15 @@ fn restart_extends_no_duration_in_immediate_copies() {
     }
 }
 
-/// The copies precede the correction of the long suspension, and the short one gets none.
+/// The copies precede the correction of the long suspension, and the last one gets none.
 #[test]
 fn copy_for_a_backup_has_the_end_of_a_duration_that_started_after_a_suspension() {
-    for (stop_ms, copy_delay_ms) in [(8_000, 1_500), (400, 150), (400, 5_000)] {
+    for (pause, copy_delay_ms) in [
+        (pause_machine(8_000), 1_500),
+        (pause_machine(400), 150),
+        (pause_machine(400), 5_000),
+        (pause_machine_and_kill_node(400), 5_000),
+    ] {
         let copies = (1..=5).flat_map(|node| {
             (1..=4).flat_map(move |range| {
                 let request = Request::Copy(CopyRequest { range: RangeId(range), is_point: false });
@@ -526,8 +546,7 @@ fn copy_for_a_backup_has_the_end_of_a_duration_that_started_after_a_suspension()
         let put = send_expiring_put(RESUME_MS + 1, Expiry::from_ttl_ms(20_000));
         // Its deadline has the Unix time at which the other duration ends.
         let reference = create_hold(CREATION_MS, 0, RESUME_MS + 20_000 - CREATION_MS);
-        let report =
-            run_script(LEADER, &[reference, pause_machine(stop_ms), put, copies.collect()]);
+        let report = run_script(LEADER, &[reference, pause, put, copies.collect()]);
         let (mut ends_ms, mut expected_ms) = (Vec::new(), 0);
         for response in &report.scripted_responses {
             let Some(Response::Copy(copy)) = response else { continue };

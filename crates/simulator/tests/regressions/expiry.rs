@@ -472,6 +472,11 @@ pub(super) fn pause_machine(stop_ms: u64) -> Script {
     [stop_both_clocks(stop_ms), lost_frames].concat()
 }
 
+/// Like [`pause_machine`]. Node 5 is killed after it has sent its writes, and before it can correct their deadlines.
+pub(super) fn pause_machine_and_kill_node(stop_ms: u64) -> Script {
+    [pause_machine(stop_ms), inject_fault(RESUME_MS + 50, &[5], NodeFault::Kill, 300)].concat()
+}
+
 #[test]
 fn stop_of_both_clocks_shortens_no_deadline() {
     for create_pause in PAUSE_VARIANTS {
@@ -488,6 +493,18 @@ fn stop_of_both_clocks_shortens_no_deadline() {
             }
         }
     }
+}
+
+/// The members correct no error of this size, so only their measurements keep the key.
+#[test]
+fn short_stop_of_both_clocks_shortens_no_deadline_that_its_origin_cannot_correct() {
+    let put_ms = RESUME_MS + 1;
+    let script = [
+        pause_machine_and_kill_node(400),
+        send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
+        poll_key("lock", put_ms + 8_000..put_ms + 13_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, put_ms + 10_000..put_ms + 12_000);
 }
 
 #[test]
@@ -608,10 +625,12 @@ fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_at_once() {
     }
 }
 
-/// No correction follows these stops, so only the log has the measurements, and further writes truncate it.
+/// If the origin is killed, no correction follows these stops. Only the log then has the measurements, and further writes truncate it.
 #[test]
 fn short_stop_of_both_clocks_shortens_no_deadline_through_a_checkpoint_and_a_restart() {
-    for create_pause in PAUSE_VARIANTS {
+    let variants = PAUSE_VARIANTS.map(|create_pause| (create_pause, true));
+    let uncorrected: (fn(u64) -> Script, bool) = (pause_machine_and_kill_node, false);
+    for (create_pause, can_correct) in variants.into_iter().chain([uncorrected]) {
         for stop_ms in [400, 450] {
             let put_ms = RESUME_MS + 1;
             let fillers =
@@ -626,7 +645,7 @@ fn short_stop_of_both_clocks_shortens_no_deadline_through_a_checkpoint_and_a_res
             let mut scenario = create_leg_scenario(LEADER, &script);
             scenario.settings.max_log_bytes = 20_000;
             let report = run_passing_scenario(scenario);
-            assert_eq!(report.load_counters.get_count("deadline_corrected"), 0);
+            assert!(can_correct || report.load_counters.get_count("deadline_corrected") == 0);
             assert_change_time(&report, None, put_ms + 20_000..put_ms + 22_000);
         }
     }
