@@ -495,6 +495,28 @@ fn stop_of_both_clocks_shortens_no_deadline() {
     }
 }
 
+/// Only the measurements keep the key. The paused node restarts with its old time, or a majority copies the key.
+#[test]
+fn uncorrected_deadline_outlasts_the_restart_of_its_origin_and_copies() {
+    let wipes = (1..=4).flat_map(|node| {
+        inject_fault(RESUME_MS + 4_000 * u64::from(node), &[node], NodeFault::Wipe, 100)
+    });
+    let restart = inject_fault(RESUME_MS + 1_000, &[5], NodeFault::Kill, 300);
+    let mut cases = vec![(wipes.collect(), 1)];
+    cases.extend((1..=6).map(|delay_ms| (restart.clone(), delay_ms)));
+    for (fault, delay_ms) in cases {
+        let put_ms = RESUME_MS + delay_ms;
+        let script = [
+            pause_machine_and_kill_node(450),
+            send_expiring_put(put_ms, Expiry::from_ttl_ms(24_000)),
+            fault,
+            poll_key("lock", put_ms + 22_000..put_ms + 27_000),
+        ];
+        let report = run_script(PinnedProtocol::Dependency, &script);
+        assert_change_time(&report, None, put_ms + 24_000..put_ms + 26_000);
+    }
+}
+
 /// The members correct no error of this size, so only their measurements keep the key.
 #[test]
 fn short_stop_of_both_clocks_shortens_no_deadline_that_its_origin_cannot_correct() {
