@@ -2,7 +2,7 @@
 
 Found by a model, which turned splits by load on again in the simulator's tests of overload.
 
-**Symptom.** Ten nodes get 900 bookings/s of twelve keys. They answer about 400/s without splits by load, and 215/s with them. The other tests of overload on those ten nodes pass with splits.
+**Symptom.** Ten nodes get 900 bookings/s of twelve keys. They answer about 400/s without splits by load, and 215/s with them. Four of six seeds stay below 360/s. The other tests of overload on those ten nodes pass with splits.
 
 **Cause.** Not traced. The simulator's cost per KiB makes closings and copies far more costly than on processes, so processes may not show it. No fix was tried.
 

@@ -119,31 +119,35 @@ fn three_times_the_capacity_keeps_the_goodput_and_does_not_outlast_the_burst() {
     assert!(recovered_ms.last() < Some(&600), "latency_ms {:?}", recovered_ms.last());
 }
 
-fn assert_twelve_keys_keep_the_goodput(create_scenario: fn(&[Script]) -> Scenario) {
+/// Runs a rush of twelve keys beyond their capacity, and requires nine tenths of that as the goodput.
+fn run_rush_of_twelve_keys(create_scenario: fn(&[Script]) -> Scenario, seed: u64) -> RunReport {
     const WIDE_CAPACITY_PER_S: u64 = 400;
     let scenario = create_scenario(&[
         send_wide_bookings(LOAD_START_MS..11_000, 900, 12),
         send_wide_bookings(11_000..14_000, 100, 12),
     ]);
-    let report = run_passing_scenario(scenario.with_delmora_regions(2));
-    assert_eq!(report.load_counters.get_count("sim_response_unknown"), 0);
+    let report = run_passing_scenario(Scenario { seed, ..scenario }.with_delmora_regions(2));
     let goodput_per_s = list_latencies_ms(&report, 6_000..11_000).len() as u64 / 5;
     assert!(goodput_per_s >= WIDE_CAPACITY_PER_S * 9 / 10, "goodput_per_s {goodput_per_s}");
+    report
+}
+
+#[test]
+fn bookings_of_twelve_keys_beyond_their_capacity_keep_the_goodput() {
+    let report = run_rush_of_twelve_keys(create_load_scenario, 0);
+    assert_eq!(report.load_counters.get_count("sim_response_unknown"), 0);
     let recovered_ms = list_latencies_ms(&report, 13_000..14_000);
     assert_eq!(recovered_ms.len(), 100);
     assert!(recovered_ms.last() < Some(&600), "latency_ms {:?}", recovered_ms.last());
 }
 
-#[test]
-fn bookings_of_twelve_keys_beyond_their_capacity_keep_the_goodput() {
-    assert_twelve_keys_keep_the_goodput(create_load_scenario);
-}
-
-/// An expected failure: about half of the goodput is lost.
+/// An expected failure: the goodput falls, to about half with the first seed. Two of three seeds fail.
 #[test]
 #[should_panic(expected = "goodput_per_s")]
 fn bookings_of_twelve_keys_keep_the_goodput_while_their_range_splits_by_load() {
-    assert_twelve_keys_keep_the_goodput(create_splitting_load_scenario);
+    for seed in 0..8 {
+        run_rush_of_twelve_keys(create_splitting_load_scenario, seed);
+    }
 }
 
 /// Runs `bookings` on ten ranges of 15 nodes, which answer about 600 of twelve keys per second.
