@@ -60,6 +60,39 @@ The table shows whether the simulated node votes in all twelve ranges after 30 s
 | The unlimited wait | At version 5 | No | No | No |
 | The fix | Yes | Yes | At version 6 | No |
 
+## Streams that fail
+
+The second version [cycled through its donors](bugs/slow-members/return-cycles-through-donors.md), because each attempt repeated the overload that had ended the previous one. The option that I had rejected above was the right one.
+Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| End all waiting when a suspected donor ends a stream | It restores 0.4.0 after a lost attempt, with its stalls. Ranges return only by chance, since their closings wait behind all other copies. |
+| Keep the stream of a suspected donor that delivers | With a raised failure timeout nothing was suspected, and only 6 of 25 ranges voted after 121 s. |
+| Use the queues of a rebuild | They hold over 2 s of snapshots, which exceeds the timeout of an opening. |
+| A limit from the first attempt | It would change every return and move, and slow down thousands of small ranges. |
+| **A limit per donor that each failure lowers** | Chosen |
+
+The limit starts at the count of catch-ups, falls by 1/2 per failed stream, and rises by 1 per complete one. A donor gets a quarter of it, and at least two streams. A stream counts until 3 s after its report, so no range blocks another for long.
+Failures thus lead to two streams per donor, and to reports without a wait. A failure then discards two copies, and every named range stays named.
+
+The table has the seconds until the node is ready, sampled every 5 s, on a busy machine. Five processes write 1.5 MB/s to 24 ranges. The figures with a star are from the test that found the bug.
+
+| Links to the node | 0.4.0 | Before | With the limit |
+|---|---|---|---|
+| All at 1.3 MB/s, 12 MB of data | 70, 76\*, 86\* | 122\*, over 121\*, over 200\* | 25, 25 |
+| The same after a reboot | 61\* | 105\*, over 120\* | 30 |
+| The same at cluster version 5 | | | 25 |
+| The same with a failure timeout of 5 s | | Over 121\* | 50 |
+| One at 1 MB/s, 0.8 MB of data | | | 20 |
+| One at 1 MB/s, 12 MB of data | | | 70 |
+
+In the first two rows the slowest write took 1.0 s, against 2.8 s with 0.4.0. In the last row 22 ranges voted after 30 s. The other three probably waited behind the first donor's backlog, which I did not trace.
+The simulator's script at 300% of every channel's rate now passes.
+
+My first script lost a donor's frames for 1.5 s instead of delaying them. The limited bulk channel then delivered nothing for over 20 s, and each range that used it again waited for the timeout of 10 s.
+The probable cause is that each retransmission of the window adds to the simulated queue, which has no bound. I did not trace it.
+
 ## Leaving after two growing stalls
 
 [That rule](where-the-time-goes.md#a-rule-that-was-undone) was measured again with the fix: ten simulated nodes, 400 bookings/s for 24 s, and one node that needs about 0.3 of a CPU. No other origin failed a booking.

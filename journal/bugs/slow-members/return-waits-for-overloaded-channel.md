@@ -11,7 +11,7 @@ draining, so the follower never changed its donor either.
 **Fix.** The wait lasts only while the channel progresses: within 3 s its lag falls by 500 ms, or snapshots are over half of its bytes. Both amounts are finite. Otherwise the follower reports at once, and replaces
 a donor that leaves it behind a closing, as 0.4.0 does. After such a wait, or a stalled stream of records, no report waits until the node's last catch-up has ended. [The design](../../return-of-a-member.md#a-channel-that-never-drains) has the options.
 
-**Left open.** Such a return stalls ranges for seconds, as in 0.4.0. If every link carries under about half of the writes, the node still does not vote, with or without the wait. A script at three times the rate is expected to fail.
+**Left open.** Such a return stalls ranges for seconds, as in 0.4.0. With links under about half of the writes, the node voted only after [a further fix](return-cycles-through-donors.md).
 
 ## Record
 

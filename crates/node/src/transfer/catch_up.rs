@@ -5,6 +5,7 @@ use epochkv_consensus::{Epoch, EpochNumber, NodeId, RangeId};
 use super::donor_channels::DonorChannels;
 use super::donor_queues::DonorQueues;
 use super::incoming_stream::{DiskAllowance, IncomingStream, has_image_space};
+use super::stream_limit::StreamLimit;
 use crate::context::NodeContext;
 use crate::format::{HeldState, PeerMessage};
 use crate::range::{
@@ -162,6 +163,11 @@ impl CatchUp {
         is_required && is_possible && !context.is_leaving() && !is_postponed
     }
 
+    /// Returns whether an urgent attempt ignores the [`StreamLimit`], because the range or the cluster may depend on it.
+    pub fn is_exempt_from_limit(&self, context: &NodeContext) -> bool {
+        self.epoch.range == RangeId::CONFIGURATION || !has_majority_of_peers(&self.epoch, context)
+    }
+
     /// Returns whether the latest known epoch has `node` as a member.
     pub fn has_member(&self, node: NodeId) -> bool {
         self.epoch.find_member(node).is_some()
@@ -222,12 +228,13 @@ impl CatchUp {
     }
 
     /// Asks the next donor for a stream with the ID `stream`, if an attempt is due. Returns the donor. An image without
-    /// room is requested only if the node `may_probe` its size.
+    /// room is requested only if the node `may_probe` its size. A donor at its `limit` is skipped for a later named member.
     pub fn send_request(
-        &self,
+        &mut self,
         stream: u64,
         may_probe: bool,
         queues: &DonorQueues,
+        limit: Option<&StreamLimit>,
         ranges: &RangeTable,
         context: &mut NodeContext,
     ) -> Option<NodeId> {
@@ -252,6 +259,14 @@ impl CatchUp {
         let mut donor = *donors.get(self.attempt_count % donors.len().max(1))?;
         if self.attempt_count == 0 && lacks_state(self.epoch.range, ranges) {
             donor = self.find_idle_donor(&donors, queues, context)?;
+        }
+        if let Some(limit) = limit.filter(|limit| !limit.has_capacity(donor)) {
+            let later_donors = donors.iter().copied().skip_while(|&node| node != donor);
+            let (skipped_count, next) = later_donors
+                .enumerate()
+                .find(|&(_, node)| self.is_named(node) && limit.has_capacity(node))?;
+            self.attempt_count += skipped_count;
+            donor = next;
         }
         if !self.has_donor(donor) {
             context.count_event("earlier_member_asked");
@@ -285,14 +300,16 @@ impl CatchUp {
         context: &NodeContext,
     ) -> Option<NodeId> {
         let (epoch, first) = (&self.epoch, donors[0]);
-        let is_named = |node| {
-            epoch.find_member(node).is_some_and(|index| epoch.get_member(index).boot.is_some())
-        };
         let (is_remote, _) = context.get_distance(first);
-        if !is_remote || !is_named(first) || epoch.range == RangeId::CONFIGURATION {
+        if !is_remote || !self.is_named(first) || epoch.range == RangeId::CONFIGURATION {
             return Some(first);
         }
-        donors.iter().copied().find(|&node| is_named(node) && queues.has_capacity(node))
+        donors.iter().copied().find(|&node| self.is_named(node) && queues.has_capacity(node))
+    }
+
+    fn is_named(&self, node: NodeId) -> bool {
+        let epoch = &self.epoch;
+        epoch.find_member(node).is_some_and(|index| epoch.get_member(index).boot.is_some())
     }
 
     /// Delays the next attempt, because the node has had no memory for the image.

@@ -15,6 +15,7 @@ use super::incoming_stream::{
     DiskAllowance, IncomingStream, StreamEnd, StreamEvent, compute_part_bytes,
 };
 use super::move_budget::{MoveBudget, Offer};
+use super::stream_limit::StreamLimit;
 use crate::context::NodeContext;
 use crate::durability::TrustAssessor;
 use crate::format::StreamItem;
@@ -53,10 +54,13 @@ pub(crate) struct CatchUps {
     arriving_ranges: BTreeMap<NodeId, RangeId>,
     donor_queues: DonorQueues,
     donor_channels: DonorChannels,
+    /// It ends with the last catch-up.
+    stream_limit: StreamLimit,
     /// The ranges that have caught up since the last flush, and have not reported that.
     caught_up_ranges: Vec<RangeId>,
-    /// No report waits for prompt records, because a channel has made no progress, or the records of a running donor have
-    /// stalled. Each further wait could leave a lag above the timeout of an opening. It ends with the last catch-up.
+    /// No report waits for prompt records, because a channel has made no progress, the records of a running donor have
+    /// stalled, or a stream of records has failed despite `stream_limit`. Each further wait could leave a lag above the
+    /// timeout of an opening. It ends with the last catch-up.
     reports_immediately: bool,
     /// See [`Self::restart_snapshots_before`]. It ends with the last catch-up.
     buffers_snapshots: bool,
@@ -242,7 +246,13 @@ impl CatchUps {
             self.arriving_ranges.clear();
             self.buffers_snapshots = false;
             self.reports_immediately = false;
+            self.stream_limit = StreamLimit::default();
         }
+        let now_us = context.get_time_us();
+        self.stream_limit.handle_tick(self.by_range.iter_mut().filter_map(|(&id, catch_up)| {
+            let stream = catch_up.stream.as_mut()?;
+            stream.update_limit_usage(ranges.find(id), now_us).then_some(stream.donor)
+        }));
         let streams =
             self.awaiting_snapshot.iter().filter_map(|id| self.by_range.get(id)?.stream.as_ref());
         self.donor_queues.handle_tick(streams.map(|stream| stream.donor));
@@ -251,7 +261,7 @@ impl CatchUps {
             if self.by_range.get(&id).is_some_and(|item| item.lacks_image_space(ranges, context)) {
                 context.grant_urgent_share(id);
             }
-            self.request_stream(id, ranges, context);
+            self.request_stream(id, true, ranges, context);
         }
         let rotation = self.by_range.range(RangeId(self.next_check)..).map(|(&id, _)| id);
         let mut checked: Vec<_> = rotation.take(MAX_CHECKS_PER_TICK).collect();
@@ -265,7 +275,7 @@ impl CatchUps {
             let has_capacity = self.awaiting_snapshot.len() < MAX_SNAPSHOT_COUNT;
             let Some(id) = self.queue.pop_front_if(|_| has_capacity) else { break };
             self.check_catch_up(id, has_set_aside_files, ranges, context);
-            self.request_stream(id, ranges, context);
+            self.request_stream(id, false, ranges, context);
             if self.by_range.get(&id).is_some_and(|catch_up| catch_up.stream.is_none()) {
                 self.queue.push_back(id);
             }
@@ -502,31 +512,47 @@ impl CatchUps {
         }
         catch_up.track_closings(ranges, context);
         if !catch_up.is_needed(has_set_aside_files, ranges, context) {
-            catch_up.stop_stream(context);
+            if catch_up.stop_stream(context) {
+                self.stream_limit.record_completion();
+            }
             self.awaiting_snapshot.remove(&id);
             self.by_range.remove(&id);
         } else if is_broken {
-            let reserved_bytes = catch_up.stream.take().map_or(0, |stream| stream.reserved_bytes);
-            context.release_image_space(reserved_bytes);
+            let stream = catch_up.stream.take().expect("is_broken requires a stream");
+            context.release_image_space(stream.reserved_bytes);
+            self.reports_immediately |= stream.is_following() && stream.is_limited;
+            self.stream_limit.record_failure(self.by_range.len());
             self.enqueue_range(id);
         } else if catch_up.detect_stall(range, &mut self.donor_channels, context) {
             context.count_event("transfer_restarted");
             self.reports_immediately |= (catch_up.stream.as_ref()).is_some_and(|stream| {
-                stream.is_following() && !context.links.is_suspected(stream.donor)
+                stream.is_following()
+                    && (stream.is_limited || !context.links.is_suspected(stream.donor))
             });
+            self.stream_limit.record_failure(self.by_range.len());
             self.stop_stream(id, context);
         }
     }
 
-    fn request_stream(&mut self, id: RangeId, ranges: &RangeTable, context: &mut NodeContext) {
+    /// Requests a stream for range `id` if an attempt is due. See [`CatchUp::is_exempt_from_limit`] for `is_urgent`.
+    fn request_stream(
+        &mut self,
+        id: RangeId,
+        is_urgent: bool,
+        ranges: &RangeTable,
+        context: &mut NodeContext,
+    ) {
         let catch_up = self.by_range.get_mut(&id).filter(|catch_up| catch_up.stream.is_none());
         let now_us = context.get_time_us();
         let may_probe = now_us >= self.next_probe_us;
+        let is_exempt =
+            is_urgent && catch_up.as_ref().is_some_and(|item| item.is_exempt_from_limit(context));
         if let Some(catch_up) = catch_up
             && let Some(donor) = catch_up.send_request(
                 self.stream_count,
                 may_probe,
                 &self.donor_queues,
+                (!is_exempt).then_some(&self.stream_limit),
                 ranges,
                 context,
             )
@@ -537,14 +563,22 @@ impl CatchUps {
                 self.next_probe_us = now_us + probe_bytes / PROBE_BYTES_PER_US;
             }
             let reset_count = self.reset_counts.get(&donor).copied().unwrap_or(0);
-            let mut stream =
-                IncomingStream::new(donor, self.stream_count, reset_count, is_probe, now_us);
+            let is_limited = self.stream_limit.is_active();
+            let mut stream = IncomingStream::new(
+                donor,
+                self.stream_count,
+                reset_count,
+                is_probe,
+                is_limited,
+                now_us,
+            );
             if self.buffers_snapshots && !context.lacks_disk_space(id) {
                 stream.start_buffering();
             }
             catch_up.stream = Some(stream);
             self.stream_count += 1;
             self.donor_queues.record_request(donor);
+            self.stream_limit.record_request(donor);
             self.donor_channels.request_probe(donor, now_us, true, context);
             self.awaiting_snapshot.insert(id);
         }

@@ -17,6 +17,9 @@ use crate::state_machine::StateMachine;
 /// A donor whose stream leaves the follower behind for this long is replaced.
 const STALL_TIMEOUT_US: u64 = 3_000_000;
 
+/// The time after its report within which the members name a follower, and it opens that epoch.
+const NAMING_DURATION_US: u64 = 3_000_000;
+
 /// How much of a full disk an image may take.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum DiskAllowance {
@@ -92,6 +95,10 @@ pub(super) struct IncomingStream {
     /// The size of the parts that the snapshot holds in memory until it is installed.
     image_bytes: u64,
     pub requested_at_us: u64,
+    /// Whether the node has had a [`super::stream_limit::StreamLimit`] at the request.
+    pub is_limited: bool,
+    /// The latest tick at which the snapshot was pending or the catch-up was unreported, while the node has had that limit.
+    unreported_at_us: u64,
     phase: Phase,
 }
 
@@ -101,10 +108,32 @@ impl IncomingStream {
         id: u64,
         reset_count: u64,
         is_probe: bool,
+        is_limited: bool,
         requested_at_us: u64,
     ) -> Self {
         let phase = if is_probe { Phase::Probing { image_bytes: 0 } } else { Phase::Requested };
-        Self { donor, id, reset_count, reserved_bytes: 0, image_bytes: 0, requested_at_us, phase }
+        Self {
+            donor,
+            id,
+            reset_count,
+            reserved_bytes: 0,
+            image_bytes: 0,
+            requested_at_us,
+            is_limited,
+            unreported_at_us: requested_at_us,
+            phase,
+        }
+    }
+
+    /// Returns whether the stream of the replica `range` counts towards the limit of its donor. It does so until
+    /// [`NAMING_DURATION_US`] after its report, so a replica that is not named delays no other range.
+    pub fn update_limit_usage(&mut self, range: Option<&Range>, now_us: u64) -> bool {
+        if !self.is_following()
+            || range.is_some_and(|range| range.data.volatile.unreported_since_us.is_some())
+        {
+            self.unreported_at_us = now_us;
+        }
+        now_us < self.unreported_at_us + NAMING_DURATION_US
     }
 
     /// Makes the stream apply its snapshot only once that is complete, as if all parts had arrived then.

@@ -16,6 +16,7 @@ mod donor_queues;
 mod follower;
 mod incoming_stream;
 mod move_budget;
+mod stream_limit;
 mod transfer_rate;
 
 pub(crate) use donor::{Donor, FollowRequest};

@@ -176,11 +176,46 @@ fn restarted_node_votes_at_version_5_although_the_writes_exceed_the_rate_of_its_
     });
 }
 
-/// An expected failure: all ranges follow one donor at once, so each closing arrives after the timeout of the opening.
+/// While all ranges follow one donor at once, each closing arrives after the timeout of the opening.
 #[test]
-#[should_panic(expected = "is_ready of node 1")]
 fn restarted_node_votes_although_the_writes_are_three_times_the_rate_of_every_bulk_channel() {
     run_passing_scenario(create_overloaded_channel_scenario(300));
+}
+
+/// The copies of all ranges take longer than the interval at which the node suspects its donors.
+#[test]
+fn restarted_node_repeats_only_some_copies_when_it_suspects_its_second_donor() {
+    const LOAD_END_MS: u64 = RETURN_MS + 30_000;
+    let send_put = |time_ms: u64| {
+        let index = time_ms / 200;
+        let mut request = create_put("large", index, 40_000);
+        if let Request::Write(command) = &mut request {
+            let key_index = index % (4 * RANGE_COUNT);
+            command.key = format!("range-{:02}/large-{key_index}", index % RANGE_COUNT).into();
+        }
+        (time_ms * 1000, Action::SendOnce(NodeId(3), request))
+    };
+    let stall_times_ms = [RETURN_MS + 3_000, RETURN_MS + 8_000].into_iter();
+    let stalls = stall_times_ms.zip([2, 5]).flat_map(|(time_ms, donor)| {
+        let delay_link =
+            |delay_us| Action::DelayLink(NodeId(donor), NodeId(RETURNING_NODE), delay_us);
+        [(time_ms * 1000, delay_link(1_500_000)), ((time_ms + 200) * 1000, delay_link(0))]
+    });
+    let script = [
+        split_ranges(),
+        restart_node(NodeFault::Kill),
+        limit_bulk_channel(BULK_BYTES_PER_S),
+        (FAULT_MS..LOAD_END_MS).step_by(200).map(send_put).collect(),
+        stalls.collect(),
+        create_script(LOAD_END_MS, Action::CheckReadiness(NodeId(RETURNING_NODE), true)),
+    ];
+    let scenario = create_idle_scenario(PinnedProtocol::Timestamp, &script);
+    let report = run_passing_scenario(scenario.with_delmora_regions(1));
+    let restart_count = report.load_counters.get_count("transfer_restarted");
+    assert!(
+        (RANGE_COUNT..2 * RANGE_COUNT).contains(&restart_count),
+        "restart_count {restart_count}"
+    );
 }
 
 #[test]
