@@ -173,6 +173,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A restart extended a duration in later copies](expiry/restart-extends-copied-duration.md) | Partly fixed |
 | B | [A restarted node refused deadlines without the configuration log](expiry/restarted-node-refuses-deadlines.md) | Fixed |
 | B | [After a brief backward step of the clocks, earlier locks outlive their TTL](expiry/reverted-backward-step-delays-expiry.md) | Partly fixed |
+| B | [Keys from just before a forward step expired late by that step](expiry/step-after-write-expires-late.md) | Partly fixed |
 | B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
 | C | [A mass expiry failed bookings, and the expiries of a rush fell behind](expiry/hold-expiries-fail-bookings-or-lag.md) | Partly fixed after 0.4.0 |
 | C | [Single expiries disabled the pacing of a later mass expiry](expiry/single-expiries-disable-pacing.md) | Fixed after 0.4.0 |
@@ -504,6 +505,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A node with too little CPU time failed its region's bookings](slow-members/slow-node-fails-bookings.md) | Partly fixed after 0.4.0 |
 | B | [A raised failure timeout and a slow disk caused endless switches](slow-members/raised-timeout-switch-loop.md) | Fixed |
 | B | [A rebuild that takes its node's CPU time delays the writes of the other nodes](slow-members/rebuild-delays-writes.md) | Open |
+| B | [A returning member cycled through its donors](slow-members/return-cycles-through-donors.md) | Fixed after 0.4.0 |
 | B | [A returning member never voted while the writes exceeded its donor's link](slow-members/return-waits-for-overloaded-channel.md) | Fixed after 0.4.0 |
 | B | [A slow member postponed a catch-up that its range needed](slow-members/slow-member-stalls-range.md) | Fixed |
 | B | [A slow member postponed its copy because it counted a lost voter](slow-members/slow-member-counts-lost-voter.md) | Fixed |

@@ -9,6 +9,8 @@
 //! start, which is wrong only if its own machine was suspended. A majority includes another member. That argument needs
 //! independent clocks, so copies do not get the estimate: for them the duration restarts with the boot, until a majority's
 //! answers have replaced it.
+//!
+//! A deadline from before a forward step of the clocks keeps the earlier time. So does the Unix time of its measurement's end.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Bound;
@@ -16,7 +18,8 @@ use std::ops::Bound;
 use bytes::Bytes;
 use epochkv_consensus::KeyInterval;
 use epochkv_kv::{
-    CommandDuration, Deadline, ExpiringKey, MeasuredDeadlines, MeasuredEnds, MeasurementSummary,
+    ClockStep, CommandDuration, Deadline, ExpiringKey, MeasuredDeadlines, MeasuredEnds,
+    MeasurementSummary,
 };
 use smallvec::SmallVec;
 
@@ -57,6 +60,31 @@ pub(crate) struct StartTime {
     pub is_agreed: bool,
 }
 
+/// A forward step of most clocks that has not settled.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SettlingStep {
+    pub step: ClockStep,
+    /// The time until it settles.
+    pub settling_ms: u64,
+}
+
+/// Returns by how much the present time exceeds that of a deadline which starts at `start_ms`, for a duration that ends in
+/// `remaining_ms`. A step that settles earlier does not count, because the deadline has the present time from then on.
+/// Neither does one with only an upper bound of its length, which would make the end early.
+pub(crate) fn get_step_length_ms(steps: &[SettlingStep], start_ms: u64, remaining_ms: u64) -> u64 {
+    let later_steps = steps.iter().filter(|SettlingStep { step, settling_ms }| {
+        (step.first_start_ms..=step.last_start_ms).contains(&start_ms)
+            && remaining_ms < *settling_ms
+            && !step.is_uncertain
+    });
+    later_steps.map(|item| item.step.length_ms).max().unwrap_or(0)
+}
+
+/// Returns the latest start of the deadline of `id` at which its measurement can still run for `remaining_ms`.
+pub(crate) fn get_latest_start_ms(id: &MeasurementId, remaining_ms: u64) -> u64 {
+    id.deadline_ms.saturating_add(1).saturating_sub(remaining_ms)
+}
+
 type Records = SmallVec<[MeasurementRecord; 1]>;
 
 #[derive(Debug)]
@@ -67,6 +95,8 @@ struct Measurement {
     end_unix_ms: Option<u64>,
     /// See [`MeasurementRecord::Saved`].
     estimated_end_ms: Option<u64>,
+    /// The start of the deadline, or a later Unix time. It is valid until the comparison.
+    deadline_start_ms: u64,
     /// Whether an earlier boot has started it.
     is_replayed: bool,
 }
@@ -157,7 +187,12 @@ impl Durations {
                 earlier.find_remaining_ms(time.monotonic_ms, Some(time.unix_ms))
             })
             .fold(ttl_ms + 1, u64::max);
-        self.add_measurement(id, MeasurementEnd::AfterMs(remaining_ms), time)
+        let prolonged_id = (remaining_ms > ttl_ms + 1).then(|| id.clone());
+        let records = self.add_measurement(id, MeasurementEnd::AfterMs(remaining_ms), time);
+        if let Some(measurement) = prolonged_id.and_then(|id| self.measurements.get_mut(&id)) {
+            measurement.deadline_start_ms = duration.deadline.get_start_ms();
+        }
+        records
     }
 
     /// Returns the records to log. If `id` has a measurement already, that one stays.
@@ -246,18 +281,23 @@ impl Durations {
     ) -> &mut Measurement {
         self.memory_bytes += id.get_memory_bytes();
         self.last_number = self.last_number.max(number);
-        let (end_ms, end_unix_ms) = match end {
+        let (end_ms, end_unix_ms, deadline_start_ms) = match end {
             MeasurementEnd::AfterMs(remaining_ms) => {
                 self.uncompared.insert(number, (monotonic_ms, id.clone()));
-                (Some(monotonic_ms + remaining_ms), None)
+                (Some(monotonic_ms + remaining_ms), None, get_latest_start_ms(id, remaining_ms))
             }
             MeasurementEnd::AtUnixMs(unix_ms) => {
                 self.index_kept_measurement(id, unix_ms);
-                (None, Some(unix_ms))
+                (None, Some(unix_ms), id.deadline_ms)
             }
         };
-        let measurement =
-            Measurement { end_ms, end_unix_ms, estimated_end_ms: None, is_replayed: false };
+        let measurement = Measurement {
+            end_ms,
+            end_unix_ms,
+            estimated_end_ms: None,
+            deadline_start_ms,
+            is_replayed: false,
+        };
         self.measurements.entry(id.clone()).or_insert(measurement)
     }
 
@@ -380,7 +420,11 @@ impl Durations {
     }
 
     /// Keeps only the measurements that outlast the delay after their deadlines. Returns the records to log.
-    pub fn compare_measurements(&mut self, time: ComparisonTime) -> Vec<MeasurementRecord> {
+    pub fn compare_measurements(
+        &mut self,
+        time: ComparisonTime,
+        steps: &[SettlingStep],
+    ) -> Vec<MeasurementRecord> {
         let ComparisonTime { monotonic_ms, unix_ms, read_since_ms } = time;
         self.next_comparison_ms = monotonic_ms + COMPARISON_INTERVAL_MS;
         let (mut records, mut last_number) = (Vec::new(), None);
@@ -396,7 +440,9 @@ impl Durations {
             else {
                 continue;
             };
-            let end_unix_ms = (unix_ms + end_ms).saturating_sub(monotonic_ms);
+            let remaining_ms = end_ms.saturating_sub(monotonic_ms);
+            let step_ms = get_step_length_ms(steps, measurement.deadline_start_ms, remaining_ms);
+            let end_unix_ms = (unix_ms + end_ms).saturating_sub(monotonic_ms + step_ms);
             let excess_ms = end_unix_ms.saturating_sub(id.deadline_ms);
             if excess_ms > EXPIRY_DELAY_MS {
                 measurement.end_unix_ms = Some(end_unix_ms);
@@ -475,11 +521,10 @@ mod tests {
     const KEY: Bytes = Bytes::from_static(b"lock");
 
     fn compare_at(durations: &mut Durations, now_ms: u64) -> Vec<MeasurementRecord> {
-        durations.compare_measurements(ComparisonTime {
-            monotonic_ms: now_ms,
-            unix_ms: now_ms,
-            read_since_ms: now_ms,
-        })
+        durations.compare_measurements(
+            ComparisonTime { monotonic_ms: now_ms, unix_ms: now_ms, read_since_ms: now_ms },
+            &[],
+        )
     }
 
     /// Appends a write of `key` at `now_ms`, `excess_ms` after the start of its duration. Returns its deadline.
@@ -637,10 +682,12 @@ mod tests {
         append_write(&mut durations, &KEY, 100_000, 0);
         let time =
             ComparisonTime { monotonic_ms: 110_000, unix_ms: 110_000, read_since_ms: 100_000 };
-        assert!(durations.compare_measurements(time).is_empty());
+        assert!(durations.compare_measurements(time, &[]).is_empty());
         assert_eq!(durations.measurements.len(), 1);
         assert_eq!(
-            durations.compare_measurements(ComparisonTime { read_since_ms: 100_001, ..time }).len(),
+            durations
+                .compare_measurements(ComparisonTime { read_since_ms: 100_001, ..time }, &[])
+                .len(),
             1
         );
         assert!(durations.measurements.is_empty());
@@ -662,6 +709,49 @@ mod tests {
             );
             assert_eq!(replayed.find_remaining_ms(&KEY, None, deadline_ms, (9, None)), None);
         }
+    }
+
+    /// Returns the end that the log has for a write at 100 s whose deadline is early by 8 s. A step of 60 s covers the starts up
+    /// to `last_start_ms`, and precedes the comparison.
+    fn get_end_after_step_ms(last_start_ms: u64, settling_ms: u64) -> u64 {
+        let mut durations = Durations::default();
+        let deadline_ms = append_write(&mut durations, &KEY, 100_000, 8_000);
+        let step = SettlingStep {
+            step: ClockStep { last_start_ms, length_ms: 60_000, ..ClockStep::default() },
+            settling_ms,
+        };
+        let time =
+            ComparisonTime { monotonic_ms: 103_000, unix_ms: 163_000, read_since_ms: 103_000 };
+        let replayed = replay_records(durations.compare_measurements(time, &[step]), 0);
+        let interval = KeyInterval::default();
+        let mut expected = MeasuredEnds::default();
+        let end_ms = get_end_ms(&replayed, deadline_ms);
+        expected.insert_end(KEY, MeasuredDeadlines::Key(deadline_ms), end_ms);
+        assert_eq!(durations.export_ends(&interval, Some((104_000, 164_000))), expected);
+        end_ms
+    }
+
+    #[test]
+    fn end_of_a_duration_from_before_a_step_has_the_earlier_time() {
+        assert_eq!(get_end_after_step_ms(92_000, TTL_MS), 100_001 + TTL_MS);
+    }
+
+    #[test]
+    fn end_of_a_duration_from_after_a_step_has_the_present_time() {
+        assert_eq!(get_end_after_step_ms(91_999, TTL_MS), 160_001 + TTL_MS);
+    }
+
+    #[test]
+    fn duration_that_outlasts_the_settling_of_a_step_does_not_end_early() {
+        assert!(get_end_after_step_ms(92_000, 600_000) > 160_000 + TTL_MS);
+    }
+
+    /// A known issue: the logged end has the step, which no record of the measurement identifies after its revert.
+    #[test]
+    #[should_panic(expected = "the end includes the step")]
+    fn long_duration_from_just_before_a_reverted_step_ends_on_time_after_a_restart() {
+        let end_ms = get_end_after_step_ms(92_000, 600_000);
+        assert_eq!(end_ms, 100_001 + TTL_MS, "the end includes the step");
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::clock::durations::{EXPIRY_DELAY_MS, MAX_UNCORRECTED_EXCESS_MS};
 use crate::context::NodeContext;
 use crate::format::{DurationMessage, DurationQuery, PeerMessage};
 use crate::range::RangeTable;
-use crate::range::durations::confirm_measurements;
+use crate::range::durations::{confirm_measurements, find_end_ms};
 use crate::transactions::Views;
 
 /// The time after which the members that have not answered are asked again.
@@ -269,11 +269,17 @@ impl Confirmations {
                         decision = Some(Decision::Expire(state));
                     }
                     (Some(end_us), Purpose::Correction) => {
-                        let Some(unix_ms) = find_steady_time_ms(&state, context) else { continue };
-                        let end_ms = unix_ms + end_us.saturating_sub(now_us).div_ceil(1000);
-                        if end_us > now_us
-                            && end_ms > candidate.entry.deadline_ms + MAX_UNCORRECTED_EXCESS_MS
-                        {
+                        let remaining_ms = end_us.saturating_sub(now_us).div_ceil(1000);
+                        let max_end_ms = candidate.entry.deadline_ms + MAX_UNCORRECTED_EXCESS_MS;
+                        let end_ms = match find_steady_time_ms(&state, context) {
+                            Some(unix_ms) => Some(unix_ms + remaining_ms),
+                            // A step prevents a correction, but a late measurement must not reach the copies meanwhile.
+                            None => (state.lifetime.find_deadline())
+                                .and_then(|deadline| find_end_ms(deadline, remaining_ms, context))
+                                .filter(|&end_ms| end_ms <= max_end_ms),
+                        };
+                        let Some(end_ms) = end_ms else { continue };
+                        if end_us > now_us && end_ms > max_end_ms {
                             if waited_us < CORRECTION_DELAY_US
                                 && !members.iter().all(|&member| candidate.ends.has_answer(member))
                             {

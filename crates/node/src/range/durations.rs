@@ -3,9 +3,11 @@
 use std::ops::Bound;
 
 use epochkv_consensus::KeyInterval;
-use epochkv_kv::{ExpiringKey, MeasuredEnds};
+use epochkv_kv::{Deadline, ExpiringKey, MeasuredEnds};
 
-use crate::clock::durations::{ComparisonTime, StartTime};
+use crate::clock::durations::{
+    ComparisonTime, SettlingStep, StartTime, get_latest_start_ms, get_step_length_ms,
+};
 use crate::context::NodeContext;
 use crate::format::{LogRecord, MeasurementEnd, MeasurementId};
 
@@ -23,18 +25,45 @@ fn estimate_unix_ms(context: &NodeContext) -> u64 {
     context.deadline_clock.find_present_ms(context.get_time_us()).unwrap_or(context.get_wall_ms())
 }
 
-/// Returns the time at which a new measurement starts.
-fn get_start_time(context: &mut NodeContext) -> StartTime {
+fn list_settling_steps(context: &NodeContext) -> Vec<SettlingStep> {
+    let (clock, now_us) = (&context.deadline_clock, context.get_time_us());
+    let steps = clock.list_steps().into_iter().filter_map(|step| {
+        let records = clock.list_unsettled_steps(now_us).into_iter();
+        let records = records.filter(|record| record.last_start_ms == step.last_start_ms);
+        Some(SettlingStep { step, settling_ms: records.map(|record| record.settling_ms).min()? })
+    });
+    steps.collect()
+}
+
+/// Returns the end of a duration that runs for `remaining_ms`, in the time of `deadline`, unless the clocks disagree.
+pub(crate) fn find_end_ms(
+    deadline: Deadline,
+    remaining_ms: u64,
+    context: &NodeContext,
+) -> Option<u64> {
+    let steps = list_settling_steps(context);
+    let step_ms = get_step_length_ms(&steps, deadline.get_start_ms(), remaining_ms);
+    Some(get_times_ms(context).1?.saturating_add(remaining_ms).saturating_sub(step_ms))
+}
+
+/// Returns the time at which a new measurement of `remaining_ms` starts, in the time of a deadline that starts at `start_ms`.
+fn get_start_time(start_ms: u64, remaining_ms: u64, context: &mut NodeContext) -> StartTime {
     context.deadline_clock.request_time(context.get_time_us());
     let (monotonic_ms, unix_ms) = get_times_ms(context);
-    StartTime { monotonic_ms, unix_ms: estimate_unix_ms(context), is_agreed: unix_ms.is_some() }
+    let step_ms = get_step_length_ms(&list_settling_steps(context), start_ms, remaining_ms);
+    StartTime {
+        monotonic_ms,
+        unix_ms: estimate_unix_ms(context).saturating_sub(step_ms),
+        is_agreed: unix_ms.is_some(),
+    }
 }
 
 /// Starts to measure each duration in the encoded `command`. The caller logs the command next, which starts the sync.
 #[inline]
 pub(super) fn measure_durations(command: &[u8], context: &mut NodeContext) {
     epochkv_kv::visit_encoded_durations(command, |duration| {
-        let (key, time) = (epochkv_kv::get_encoded_key(command), get_start_time(context));
+        let (key, deadline) = (epochkv_kv::get_encoded_key(command), duration.deadline);
+        let time = get_start_time(deadline.get_start_ms(), deadline.ttl_ms, context);
         for record in context.durations.start_measurement(key, duration, time) {
             context.log.append_record_by(&LogRecord::Measurement(record), u64::MAX);
         }
@@ -69,11 +98,9 @@ pub(crate) fn compare_measurements(context: &mut NodeContext) {
         && let Some(passed_ms) = context.deadline_clock.find_settled_ms(context.get_time_us())
     {
         let read_since_ms = context.deadline_clock.get_confirmation_time_us() / 1000;
-        for record in context.durations.compare_measurements(ComparisonTime {
-            monotonic_ms,
-            unix_ms,
-            read_since_ms,
-        }) {
+        let time = ComparisonTime { monotonic_ms, unix_ms, read_since_ms };
+        let steps = list_settling_steps(context);
+        for record in context.durations.compare_measurements(time, &steps) {
             context.log.append_record(&LogRecord::Measurement(record));
         }
         context.durations.remove_finished_measurements(passed_ms);
@@ -92,8 +119,12 @@ pub(crate) fn import_measurements(
     measurements: Vec<(MeasurementId, MeasurementEnd)>,
     context: &mut NodeContext,
 ) {
-    let time = get_start_time(context);
     for (id, end) in measurements {
+        let remaining_ms = match end {
+            MeasurementEnd::AfterMs(remaining_ms) => remaining_ms,
+            MeasurementEnd::AtUnixMs(_) => 0,
+        };
+        let time = get_start_time(get_latest_start_ms(&id, remaining_ms), remaining_ms, context);
         for record in context.durations.add_measurement(id, end, time) {
             context.log.append_record(&LogRecord::Measurement(record));
         }

@@ -161,6 +161,37 @@ fn duration_keeps_its_time_through_a_forward_step_and_a_rolling_restart() {
     assert_change_time(&run_script(LEADER, &script), None, 40_000..40_900);
 }
 
+/// The step precedes the comparison of the members' measurements with the deadline.
+#[test]
+fn duration_from_just_before_a_forward_step_ends_on_time_after_a_rolling_restart() {
+    let restarts = (1..=5).flat_map(|node| {
+        inject_fault(11_000 + 3_000 * u64::from(node), &[node], NodeFault::Kill, 300)
+    });
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(35_000)),
+        set_wall_offsets(CREATION_MS + 1_000, 1..=5, 60_000),
+        restarts.collect(),
+        poll_key("lock", 30_000..42_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, 40_000..40_900);
+}
+
+/// Node 1 appends the write after the step and 3 s late. It is the donor of the nodes that restart.
+#[test]
+fn late_measurement_during_a_forward_step_delays_no_expiry_after_copies() {
+    let restarts = (2..=5).flat_map(|node| {
+        inject_fault(8_000 + 7_000 * u64::from(node), &[node], NodeFault::Kill, 3_000)
+    });
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(55_000)),
+        create_script(CREATION_MS - 100, Action::Stop(NodeId(1), 3_100_000)),
+        set_wall_offsets(CREATION_MS + 1_000, 1..=5, 60_000),
+        restarts.collect(),
+        poll_key("lock", 55_000..62_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, 60_000..60_900);
+}
+
 /// The clocks keep the step, or return while the nodes are down, or return before.
 #[test]
 fn duration_keeps_its_time_through_a_forward_step_and_a_restart_of_all_nodes() {
