@@ -158,5 +158,4 @@ Leads:
 - Buffering a slow copy raised a node's peak memory from 235 to 346 MiB, in one run.
 - After a reboot and two kills on slow links, a returning node was ready after 70 s instead of 10 to 15.
 - On 55 starved nodes with faults, keys once stayed unreadable for 70 s after the load.
-- Under heavy load from other programs, `transactions_and_holds_pass_the_check_under_faults` fails most of its transactions, and the restart of 50,000 ranges exceeds 180 s. Both failed once in such a CI run.
 - If a whole copyset is down, the only critical alert is `EpochkvRequestsFailing`.

@@ -272,6 +272,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Origins took a short stall for overload](overload/stall-counts-as-transaction-overload.md) | Partly fixed after 0.4.0 |
 | B | [Switches and retries sustained an overload](overload/sustained-overload.md) | Partly fixed at 0.3.0 |
 | B | [The policy's switches overload a cluster that served its load before them](overload/policy-ignores-cpu-time.md) | Open |
+| C | [A node with many ranges stays slow on a machine that is short of CPU time](overload/slow-node-with-many-ranges-stays-out.md) | Open |
 | C | [A node without any pending request refused requests as overloaded](overload/answered-requests-count-as-load.md) | Fixed |
 | C | [A split by load under an overload of wide transactions halves their goodput](overload/split-under-overload-lowers-goodput.md) | Open |
 | C | [Slow uploads keep other clients' large writes refused](overload/slow-uploads-starve-writes.md) | Open at 0.3.0 |
@@ -547,6 +548,7 @@ A state "at 0.3.0" has not been updated since that release;
 
 | Class | Bug | State |
 |---|---|---|
+| D | [A fault test of transactions had a speed target](tests/speed-targets-in-fault-tests.md) | Fixed |
 | D | [A test took a forwarded read for a lease read](tests/lease-test-takes-forward-for-lease.md) | Fixed |
 | D | [The audit missed a commit below a majority](tests/audit-misses-a-small-quorum.md) | Fixed |
 | D | [The control of the script for the policy's switches was overloaded itself](tests/control-of-switches-was-overloaded.md) | Fixed |
