@@ -1,4 +1,3 @@
-
 use super::*;
 
 const UNIX_MS: u64 = 1_800_000_000_000;
