@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 98 rows, 84 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 100 rows, 85 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -21,6 +21,8 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | **Transactions, holds and expiry** | |
 | A copy within 3 s of a restart | `restart_extends_no_duration_in_immediate_copies` |
 | A reverted backward step | `duration_from_before_an_exceeded_backward_step_ends_on_time` |
+| A forward step right after a write, and its revert | `long_duration_from_just_before_a_reverted_step_ends_on_time_after_a_restart` |
+| An isolation during a write and a forward step | **None** |
 | A backward correction | `duration_from_before_a_backward_step_ends_on_time` |
 | The first deadline with few nodes | `first_deadline_needs_only_a_majority_of_its_range` |
 | A failure near the end of a recovery | `member_that_fails_just_before_a_closing_costs_no_second_recovery` |
@@ -80,7 +82,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A slow rate policer | `core/transfer_floods_slow_policer.py` |
 | A contended key beside slow disks | `core/contended_key_with_slow_disks.py` |
 | A large rebuild under load | `writes_are_served_during_a_rebuild_that_takes_the_cpu_time_of_its_node`. It scales the data and the CPU time down. |
-| A return over slow links | `restarted_node_votes_although_the_writes_are_three_times_the_rate_of_every_bulk_channel` |
+| A return over slow links | `return_stalls_no_range_if_the_writes_exceed_the_rate_of_the_bulk_channel` |
 | Large writes to a range without a majority | `large_writes_right_after_the_loss_of_a_majority_leave_room_for_other_ranges` |
 | Unread large listings | `large_listings_beside_full_buffers_cause_no_eviction` |
 | Greedy clients | `tools/idle_readers_exclude_clients.py`, `slow_uploads_leave_room_for_a_large_write` |

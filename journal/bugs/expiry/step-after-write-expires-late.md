@@ -19,6 +19,9 @@ A step is not subtracted where that could make an end early:
 
 Deferring the comparison until the step has settled was rejected without a build. It keeps every measurement for ten minutes, and copies would restart their durations with each boot.
 
+**Reruns on processes.** The restart after the step passed in 2 of 2 runs, and so did the restart after an isolation. In the variant with an isolation, a pause and a kill, one run passed, and one had 1 of 8 keys late by the step.
+Only the second build excluded uncertain steps. So the isolated node probably had only a bound when it compared its measurement, and a copy spread that end. I did not trace it, and it has no test.
+
 **A lead that did not repeat.** In one run of that test, a majority was paused for 12 s right after an acknowledged write, and `PTTL` was 12 s too high on all nodes. In 54 simulated runs, a majority of five was paused 1 to 200 ms after
 the write was sent. All 39 writes with a response ended on time. Of the other 15, 6 ended late, as a write does that reaches most replicas late. The cause of that one run is unknown.
 

@@ -138,6 +138,10 @@ fn member_that_is_behind_is_named_at_once_when_the_majority_needs_it() {
 
 /// The writes overwrite one key per range, at `load_percent` of the rate of each bulk channel.
 fn create_overloaded_channel_scenario(load_percent: u64) -> Scenario {
+    create_loaded_channel_scenario(load_percent, Script::new())
+}
+
+fn create_loaded_channel_scenario(load_percent: u64, further_script: Script) -> Scenario {
     const CHANNEL_BYTES_PER_S: u64 = 100_000;
     const LOAD_END_MS: u64 = RETURN_MS + 30_000;
     const INTERVAL_MS: u64 = 50;
@@ -154,6 +158,7 @@ fn create_overloaded_channel_scenario(load_percent: u64) -> Scenario {
         split_ranges(),
         restart_node(NodeFault::Kill),
         limit_bulk_channel(CHANNEL_BYTES_PER_S),
+        further_script,
         (ABSENCE_MS..LOAD_END_MS).step_by(INTERVAL_MS as usize).map(send_put).collect(),
         create_script(LOAD_END_MS, Action::CheckReadiness(NodeId(RETURNING_NODE), true)),
     ];
@@ -180,6 +185,24 @@ fn restarted_node_votes_at_version_5_although_the_writes_exceed_the_rate_of_its_
 #[test]
 fn restarted_node_votes_although_the_writes_are_three_times_the_rate_of_every_bulk_channel() {
     run_passing_scenario(create_overloaded_channel_scenario(300));
+}
+
+fn assert_return_under_load_stalls_no_range(load_percent: u64) {
+    let scenario =
+        create_loaded_channel_scenario(load_percent, send_measured_puts(FAULT_MS..END_MS));
+    assert_return_stalls_no_range(&run_passing_scenario(scenario));
+}
+
+#[test]
+fn return_stalls_no_range_if_the_writes_are_below_the_rate_of_the_bulk_channel() {
+    assert_return_under_load_stalls_no_range(30);
+}
+
+/// An expected failure: in the first attempt all ranges follow one donor, and report although its channel is behind.
+#[test]
+#[should_panic(expected = "latency_ms")]
+fn return_stalls_no_range_if_the_writes_exceed_the_rate_of_the_bulk_channel() {
+    assert_return_under_load_stalls_no_range(170);
 }
 
 /// The copies of all ranges take longer than the interval at which the node suspects its donors.
