@@ -1,0 +1,34 @@
+# The measurements of release 0.5.0
+
+[docs/performance.md](../docs/performance.md) has the commands. Each series ran on its own virtual machine with 32 AMD EPYC CPUs and nothing else, and its builds alternated.
+Both builds have thin link-time optimization, and each uses its own generator. A latency is p50/p99/worst second in ms, and `inf` means that over 1% of the requests failed.
+"Withheld" is the CPU seconds for which the machine's CPUs waited for its host during a whole round of workloads. Every check passed.
+
+## Series 1: `700165aa` against 0.4.0
+
+A round took 230 to 246 s. Withheld: **1,506**, 10 and 10 for `700165aa`; 75, **571** and 38 for 0.4.0.
+So the first round of `700165aa` lacked six CPUs on average, and shows a saturated machine. It is kept in every table.
+
+| Phase | Build | Write | Failed requests | Cores |
+|---|---|---|---|---|
+| Night | `700165aa` | 197/220/222, 190/212/212, 189/212/213 | 0 | 6.0, 6.3, 6.4 |
+| | 0.4.0 | 189/212/213, 197/225/249, 189/212/213 | 0 | 6.3, 6.1, 6.0 |
+| A node paused at the peak | `700165aa` | 272/628/913, 205/410/690, 207/419/692 | 0 | 11.8, 12.7, 13.1 |
+| | 0.4.0 | 213/481/1267, 233/507/1285, 211/454/1260 | 0 | 15.0, 13.2, 15.2 |
+| A node killed at the peak | `700165aa` | 419/2609/inf, 206/347/602, 206/358/609 | 63,329, 0, 0 | 11.5, 13.0, 13.3 |
+| | 0.4.0 | 211/361/662, 235/419/741, 211/357/640 | 0 | 15.2, 13.5, 14.6 |
+| A region isolated at the peak | `700165aa` | 1262/inf/inf, 219/833/1051, 218/836/1005 | 143,621, 0, 0 | 11.8, 12.3, 12.1 |
+| | 0.4.0 | 226/1611/2113, 239/1318/2251, 221/1272/2060 | 0 | 15.2, 12.9, 13.9 |
+| A node killed in the multi-leg opening | `700165aa` | 1192/inf/inf, 234/487/815, 225/417/715 | 1,345,076, 0, 0 | 15.3, 19.7, 19.0 |
+| | 0.4.0 | 279/inf/inf, 277/2284/inf, 242/674/857 | 49,678, 45,161, 0 | 20.7, 19.9, 21.0 |
+| Sold-out legs | `700165aa` | 270/346/399, 238/278/291, 237/279/322 | 0 | 12.9, 12.6, 12.4 |
+| | 0.4.0 | 231/267/290, 228/260/291, 231/265/277 | 0 | 17.2, 14.7, 16.4 |
+| The large switch with bookings, five nodes | `700165aa` | 340/3388/3609, 326/3450/3626, 337/3437/3612 | 0 | 2.5, 2.2, 2.4 |
+| | 0.4.0 | 306/inf/inf, 309/3546/inf, 304/inf/inf | 2,243, 198, 1,464 | 2.2, 2.3, 2.4 |
+| The 8 s after it | `700165aa` | 248/1256/1483, 235/1222/1513, 237/1066/1407 | 0 | 2.8, 2.1, 2.2 |
+| | 0.4.0 | 221/896/1122, 222/881/1125, 219/858/1024 | 0 | 2.4, 2.4, 2.4 |
+
+At night the read p50 was 190, 188 and 188, against 188, 190 and 189.
+
+The costs that show here: sold-out legs have a p99 about 14 ms higher, for a fifth fewer cores, and the p99 after the large switch is 200 to 360 ms higher.
+The large switch failed no booking in any round. The 2% of [its bug](bugs/overload/stall-counts-as-transaction-overload.md) were measured on a shared machine.
