@@ -32,3 +32,20 @@ At night the read p50 was 190, 188 and 188, against 188, 190 and 189.
 
 The costs that show here: sold-out legs have a p99 about 14 ms higher, for a fifth fewer cores, and the p99 after the large switch is 200 to 360 ms higher.
 The large switch failed no booking in any round. The 2% of [its bug](bugs/overload/stall-counts-as-transaction-overload.md) were measured on a shared machine.
+
+## Series 2: `700165aa` against 0.4.0
+
+A round took 110 to 112 s. Withheld: 104, 9 and 2 for `700165aa`; 60, 23 and 14 for 0.4.0. No request failed.
+
+| Phase | Build | Write | Read | Cores |
+|---|---|---|---|---|
+| 40,000 bookings/s | `700165aa` | 248/321/443, 245/325/466, 245/294/438 | | 15.6, 14.9, 14.6 |
+| | 0.4.0 | 241/293/319, 246/300/321, 238/281/301 | | 20.3, 18.8, 19.6 |
+| 6,000 bookings/s of twelve keys | `700165aa` | 256/287/301, 251/282/302, 253/289/320 | | 12.8, 11.8, 12.0 |
+| | 0.4.0 | 247/277/300, 243/272/283, 244/288/315 | | 15.2, 15.2, 15.1 |
+| Local reads at half the peak | `700165aa` | 207/240/245, 201/232/233, 200/230/232 | 5/26/28, 4/20/26, 4/20/26 | 18.2, 20.3, 20.1 |
+| | 0.4.0 | 203/236/240, 200/233/240, 201/233/236 | 5/24/35, 4/32/49, 4/24/36 | 19.6, 19.4, 19.8 |
+| A node killed there | `700165aa` | 209/365/616, 202/362/607, 202/358/600 | 5/106/428, 4/108/421, 4/104/414 | 18.4, 20.4, 20.3 |
+| | 0.4.0 | 207/367/619, 202/361/603, 203/369/623 | 5/109/446, 4/104/430, 4/107/456 | 19.4, 19.8, 20.1 |
+
+Bookings take 20 to 24% fewer cores. Their p99 is 10 to 28 ms higher by the medians, and the worst second of 40,000 bookings/s is about 120 ms higher. That phase starts with a step from no bookings; the second was not identified.
