@@ -208,9 +208,11 @@ A star marks an open bug without a test that is expected to fail.
 - [Runs on separate machines](separate-machines.md)
 - [Bookings on separate machines](bookings-on-separate-machines.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Power loss, packet loss and memory limits on separate machines](power-and-packet-loss.md)
 - [Five replicas of 67 million records](large-nodes.md)
 - [Earlier measurements of the cost of the fixes in 0.3.0](cost-of-fixes.md)
 - [The measurements of release 0.4.0](measurements-0.4.0.md)
+- [The measurements of release 0.5.0](measurements-0.5.0.md)
 - [The three failures at scale, with default settings](three-failures-at-scale.md)
 - [300 nodes with Redis clients and transactions](redis-clients-on-300-nodes.md)
 - [A return without spare CPU time](return-without-spare-cpu.md)
