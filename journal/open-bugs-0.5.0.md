@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 100 rows, 85 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 102 rows, 87 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -9,6 +9,8 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | **Wrong answers** | |
 | go-redis before 9 exceeds its timeout | `long_pipeline_of_go_redis_without_its_name_is_answered_within_3_s`, `long_pipeline_of_go_redis_without_its_name_in_upper_case_is_answered_within_3_s` |
 | A pause within a go-redis pipeline | `long_pipeline_of_go_redis_with_a_pause_of_1_s_is_answered_within_3_s` |
+| An upload of go-redis over 3 s during a stall | `stalled_pipeline_of_go_redis_with_an_upload_of_4_s_is_read_within_5_s` |
+| An upload of go-redis with fast commits during a stall | `upload_of_go_redis_with_fast_commits_is_answered_within_5_s` |
 | A deadline right after a suspension | `condition_compares_the_true_end_of_a_duration_whose_resumed_origin_has_failed` |
 | A restart after a forward step, below version 6 | **None** |
 | A suspension after a forward step | `suspension_of_the_only_running_node_and_an_equal_backward_step_give_no_wrong_remaining_time` |

@@ -338,6 +338,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A shutdown reversed two pipelined writes of one key](redis/redis-shutdown-order.md) | Fixed |
 | A | [Commands behind a refused `SELECT` overwrote database 0](redis/redis-select-ignored.md) | Fixed |
 | A | [Four rare cases gave a script another effect than in Redis](redis/script-rare-departures.md) | Fixed |
+| A | [In one region, go-redis resends a steady upload during a stall](redis/go-redis-guard-resets-in-one-region.md) | Open |
 | A | [Other connections' waiting replies made redis-py resend a small pipeline](redis/redis-waiting-replies-exhaust-buffers.md) | Fixed |
 | A | [Small replies made a node close Redis connections that were reading](redis/redis-small-replies-evict.md) | Fixed |
 | A | [The guard for go-redis 8 cut off bulk loads, and let go-redis 9 repeat writes](redis/lower-case-guard-breaks-other-clients.md) | Fixed |
@@ -346,12 +347,13 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [The retry of an applied script got `ERR`](redis/script-retry-gets-size-error.md) | Fixed |
 | A | [The rule for streams let go-redis apply a plain pipeline twice](redis/go-redis-stream-rule-causes-resend.md) | Fixed |
 | A | [With no fault, go-redis applied a long pipeline's writes up to four times](redis/go-redis-resends-long-pipeline.md) | Partly fixed |
+| A | [Withheld replies made go-redis apply a pipeline twice on a healthy cluster](redis/go-redis-withheld-replies-cause-resend.md) | Fixed |
 | A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed for tokens and the rules on request IDs |
 | A | [`EXEC` applied half of a transaction that had a time above 2^52 ms](redis/multi-incompatible-command-applies-half.md) | Fixed |
 | A | [`INCRBY` reported a success that had not happened](redis/incrby-false-success.md) | Fixed |
 | A | [`RESOLVE` said `applied` for a script without effect](redis/resolve-confirms-script-without-effect.md) | Fixed |
 | A | [`table.insert` with a fractional index lost an element](redis/script-replaced-functions.md) | Fixed |
-| A | [go-redis resent a pipeline with an upload of over 3 s during a stall](redis/go-redis-long-upload-resent.md) | Fixed |
+| A | [go-redis resends a pipeline with an upload of over 3 s during a stall](redis/go-redis-long-upload-resent.md) | Open |
 | B | [A Redis connection kept its largest input buffer](redis/redis-input-buffer.md) | Fixed |
 | B | [A large Redis pipeline deadlocked](redis/redis-pipeline-deadlock.md) | Fixed |
 | B | [A token with the role `read` stalled other clients' scripts](redis/script-exceeds-cpu-limit.md) | Fixed |

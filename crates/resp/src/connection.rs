@@ -170,7 +170,7 @@ pub async fn serve_connection(
             timer.as_mut().reset(deadline.into());
             timer_deadline = Some(deadline);
         }
-        let needs_write = needs_flush || connection.output.has_released_replies();
+        let needs_write = needs_flush || connection.output.get_size() > 0;
         let needs_response = connection.pipeline.needs_response();
         if !(needs_input || needs_write || needs_response) {
             break;
@@ -215,7 +215,7 @@ pub async fn serve_connection(
                     connection.input_deadline.handle_deadline(unread_size);
                 }
             }
-            result = reader.read_buf(&mut input), if needs_input => connection.record_input(result?, get_time()),
+            result = reader.read_buf(&mut input), if needs_input => connection.record_input(result?),
             () = &mut shutdown, if !connection.is_closing => (connection.is_closing, connection.has_input_at_shutdown) = (true, true),
             () = async { sleep(Submitter::RETRY_INTERVAL).await }, if needs_admission => {}
             () = async { sleep(DEADLOCK_TIMEOUT).await }, if may_deadlock => connection.is_refusing = true,
@@ -302,12 +302,9 @@ impl<'a> Connection<'a> {
         }
     }
 
-    /// Handles a read of `size` bytes from the socket at `now`. 0 is the end of the input.
-    fn record_input(&mut self, size: usize, now: Instant) {
+    /// Handles a read of `size` bytes from the socket. 0 is the end of the input.
+    fn record_input(&mut self, size: usize) {
         self.is_closing = size == 0;
-        if self.resend_guard.record_input(now, self.listener_state.context.request_timeout) {
-            self.output.release_replies();
-        }
         self.input_deadline.record_input(size);
         self.input_delay.record_input(size);
         // Discarded input would let a client keep its unread replies for as long as it sends.
@@ -348,7 +345,6 @@ impl<'a> Connection<'a> {
             .into_iter()
             .chain(self.input_deadline.find_deadline())
             .chain(cutoff_time.filter(|_| self.is_input_blocked))
-            .chain(self.resend_guard.find_release_time(now))
             .min()
     }
 
@@ -395,9 +391,6 @@ impl<'a> Connection<'a> {
             let Some(action) = self.decode_action() else { break true };
             self.admit_action(action, now);
         };
-        if self.is_closing || self.resend_guard.find_release_time(now).is_none() {
-            self.output.release_replies();
-        }
         self.is_input_blocked = !has_capacity && !self.is_discarding_input();
         if self.is_input_blocked {
             self.input_delay.record_blocked_input(now);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::pipeline::Pipeline;
@@ -17,22 +17,11 @@ pub struct Output {
     chunk_bytes: usize,
     /// The replies after `chunks`.
     tail: BytesMut,
-    /// The size of the leading bytes that may be written.
-    released_size: usize,
 }
 
 impl Output {
     pub fn get_size(&self) -> usize {
         self.chunk_bytes + self.tail.len()
-    }
-
-    /// Lets [`Self::write_part`] write all replies that are encoded by now.
-    pub fn release_replies(&mut self) {
-        self.released_size = self.get_size();
-    }
-
-    pub fn has_released_replies(&self) -> bool {
-        self.released_size > 0
     }
 
     /// Takes the leading replies of `pipeline` until the output has `max_size` bytes.
@@ -47,16 +36,15 @@ impl Output {
         }
     }
 
-    /// Writes a part of the released replies, or flushes if there are none. Returns whether a flush is still needed.
+    /// Writes a part of the output, or flushes if it is empty. Returns whether a flush is still needed.
     pub async fn write_part(&mut self, writer: &mut (impl AsyncWrite + Unpin)) -> io::Result<bool> {
-        let max_size = self.released_size;
         let written_size = match self.chunks.front_mut() {
-            _ if max_size == 0 => return writer.flush().await.map(|()| false),
-            Some(chunk) => (writer.write_buf(&mut chunk.take(max_size)).await)
-                .inspect(|size| self.chunk_bytes -= size)?,
-            None => writer.write_buf(&mut (&mut self.tail).take(max_size)).await?,
+            Some(chunk) => {
+                writer.write_buf(chunk).await.inspect(|size| self.chunk_bytes -= size)?
+            }
+            None if self.tail.is_empty() => return writer.flush().await.map(|()| false),
+            None => writer.write_buf(&mut self.tail).await?,
         };
-        self.released_size -= written_size;
         self.chunks.pop_front_if(|chunk| chunk.is_empty());
         if written_size == 0 { Err(io::ErrorKind::WriteZero.into()) } else { Ok(true) }
     }

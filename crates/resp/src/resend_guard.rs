@@ -9,10 +9,6 @@
 //! A pause of the network between two commands looks like the end of a pipeline, so a write also counts for the following
 //! pipelines, until both timeouts of its own have passed.
 //!
-//! The upload can outlast those refusals, and its remainder must not be admitted as a new pipeline. So the cutoff lasts until the
-//! input pauses. Input that follows the last reply without a pause may also be a new pipeline. From then on, the latest replies are
-//! withheld until the pause, so a client that awaits them causes one. Any other delay could cause the resend by itself.
-//!
 //! From 9.23 it can also stream commands (`FullDuplex`). The node cannot distinguish that stream from a pipeline on a slow link,
 //! so it gets the same refusals.
 
@@ -109,17 +105,6 @@ pub struct ResendGuard {
     is_cut_off: bool,
     /// Whether all commands that have reached the socket are answered.
     is_answered: bool,
-    /// While input keeps the cutoff in force, the time from which its absence counts as a pause.
-    pause_time: Option<Instant>,
-    /// Whether the input has paused since it was answered.
-    has_paused: bool,
-    /// The time since which the replies are withheld.
-    withheld_since: Option<Instant>,
-}
-
-/// Returns the time without input that shows the end of an upload.
-fn compute_pause_duration(request_timeout: Duration) -> Duration {
-    request_timeout / 32
 }
 
 impl ResendGuard {
@@ -127,9 +112,7 @@ impl ResendGuard {
     pub fn record_command(&mut self, now: Instant, request_timeout: Duration) {
         // Refusals are faster than the network, so the rest of a pipeline can follow an empty socket.
         let may_continue = self.is_cut_off
-            && (self.started_at.is_some_and(|start| now < start + request_timeout * 3 / 4)
-                || (self.pause_time.is_some() && !self.has_paused));
-        self.has_paused = false;
+            && self.started_at.is_some_and(|start| now < start + request_timeout * 3 / 4);
         if std::mem::take(&mut self.is_answered) && !may_continue {
             let write_started_at =
                 self.write_started_at.filter(|&start| now < start + request_timeout * 3 / 2);
@@ -137,29 +120,6 @@ impl ResendGuard {
             *self = Self { has_write_without_id, write_started_at, ..Self::default() };
         }
         self.started_at.get_or_insert(now);
-    }
-
-    /// Notes input at `now`. Returns whether the replies to the earlier input may be sent without a pause.
-    pub fn record_input(&mut self, now: Instant, request_timeout: Duration) -> bool {
-        let Some(start_time) = self.started_at.filter(|_| self.is_cut_off) else { return true };
-        let pause_duration = compute_pause_duration(request_timeout);
-        self.has_paused |= self.is_answered && self.pause_time.is_none_or(|time| time <= now);
-        // From 9.22 each timeout is 5 s. Input after both is a stream, which may never pause.
-        self.pause_time =
-            (now < start_time + request_timeout * 5 / 2).then(|| now + pause_duration);
-        // Releasing the replies at intervals overlaps their download with the upload. An interval exceeds a pause, so that
-        // callers who share the connection and await their replies cause one.
-        let is_due = self.withheld_since.is_none_or(|time| time + 2 * pause_duration <= now);
-        let may_be_new_pipeline = self.is_answered && start_time + request_timeout * 3 / 4 <= now;
-        if is_due && (may_be_new_pipeline || self.withheld_since.is_some()) {
-            self.withheld_since = Some(now);
-        }
-        is_due
-    }
-
-    /// Returns the time until which the replies to the latest input are withheld, if that is after `now`.
-    pub fn find_release_time(&self, now: Instant) -> Option<Instant> {
-        self.pause_time.filter(|&time| now < time && self.withheld_since.is_some())
     }
 
     /// Notes a write without a request ID. Returns the start of the pipeline, if it has had none.

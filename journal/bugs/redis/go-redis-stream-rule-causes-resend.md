@@ -15,7 +15,7 @@ Found by an independent test of the fixes, by a model, with go-redis 9.24.1. No 
 In the first two rows, the stall then blocked the input for a whole 2 s, so the upload exceeded `WriteTimeout`. In the others, the last commands got their deadlines from their own arrival, beyond `ReadTimeout`.
 
 **Fix.** The rule is reverted. For every version, a pipeline ends only when all its input is answered.
-In one rerun of the first two rows and two of the last, nothing was resent. The third row [had an older cause too](go-redis-long-upload-resent.md).
+In one rerun of the first two rows and two of the last, nothing was resent. The third row [has an older cause too](go-redis-long-upload-resent.md), and is still resent in about half of the runs.
 
 | Option | Why not |
 |---|---|

@@ -34,7 +34,7 @@ fn create_connection<'a>(state: &'a ListenerState, memory: &'a ClientMemory) -> 
 
 fn send_input(connection: &mut Connection, input: &str) {
     connection.input.extend_from_slice(input.as_bytes());
-    connection.record_input(input.len(), Instant::now());
+    connection.record_input(input.len());
     connection.process_commands(Instant::now());
 }
 
