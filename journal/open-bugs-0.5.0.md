@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 102 rows, 87 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 103 rows, 88 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -52,6 +52,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A script in `MULTI`, or a missing library | **None** |
 | grpcio with `ipv4:A,B` | `test_list_of_addresses_needs_no_default_authority` |
 | Python with few file descriptors | `test_first_call_with_one_free_descriptor_does_not_abort`. It is not strict, because gRPC does not abort in every run. |
+| Slow uploads and scans on several nodes | `tools/slow_upload_times_out.py`, `tools/slow_scan_times_out.py` |
 | Many commands with 190,000 ranges | **None** |
 | `UNKNOWN` beside an exhausted replica | `key_is_readable_after_an_unknown_write_while_a_replica_is_exhausted` |
 | Concurrent transactions on one connection | `concurrent_transactions_of_one_connection_share_a_round_trip` |

@@ -60,12 +60,14 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A child's new Python client crashed its parent, and an inherited scan hung](clients/python-fork-crashes-parent.md) | Fixed |
 | B | [A large directory locked out the Rust client and the command line](clients/directory-too-large.md) | Partly fixed at 0.3.0 |
 | B | [A new Python client never passed a silent region](clients/python-silent-region.md) | Fixed |
+| B | [A scan of several nodes times out on a slow link](clients/slow-scan-of-several-nodes-times-out.md) | Open |
 | B | [Failover failed behind a tunnel or load balancer, and for a malformed address](clients/failover-behind-proxies.md) | Fixed |
 | B | [No Rust client could connect behind two silent regions](clients/connect-behind-silent-regions.md) | Fixed |
 | B | [SIGTERM failed the calls of generated gRPC clients](clients/grpc-graceful-stop.md) | Fixed |
-| B | [Scans and large values never finished on a slow link](clients/slow-client-link.md) | Fixed |
+| B | [Scans and large values never finished on a slow link](clients/slow-client-link.md) | Partly fixed |
 | B | [The Python client failed once the main thread had returned](clients/python-worker-thread.md) | Fixed |
 | B | [The Rust client panicked with a huge timeout](clients/extreme-client-durations.md) | Fixed |
+| B | [The hedges of a slow upload make it exceed its timeout](clients/slow-upload-hedges-exceed-timeout.md) | Open |
 | B | [With TLS, each Python watch opened a connection](clients/python-tls-watch-connections.md) | Fixed |
 | B | [With tokens, an endpoint of another cluster failed every request](clients/foreign-endpoint-token.md) | Fixed |
 | C | [A Python client with a prefix token never returned to its first endpoint](clients/python-prefix-token-never-returns.md) | Fixed |

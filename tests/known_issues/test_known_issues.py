@@ -45,6 +45,8 @@ SLOW_SCRIPTS = [
     "core/slow_majority_delays_switch.py",
     "core/contended_key_with_slow_disks.py",
     "core/transfer_floods_slow_policer.py",
+    "tools/slow_upload_times_out.py",
+    "tools/slow_scan_times_out.py",
     "tools/add_old_node_during_rise.py",
     "tools/copy_with_same_name_rejects_original.py",
     "tools/duplicate_id_displaces_stopped_node.py",

@@ -20,7 +20,7 @@ fail, and loses that time for every 16 ranges on a slow link.
 **Cause.** The keep-alive's ping waits behind the upload, and hyper accepts only the answer to that ping as a sign of life. The node also sends nothing while a message is incomplete.
 
 **Fix.** A client that sets `epochkv-upload-progress` gets empty batches while one of its messages has been arriving for over 500 ms. The connection of an `Execute` stream ends after 7 s without any input.
-With a link of 100 kB/s, a `put` of 1 MB failed after its timeout of 25 s, and now succeeds. A connection that carries nothing was closed after 6.1 and 6.9 s, and now after 6.2 and 6.8 s. An idle one stays open.
+With a link of 100 kB/s, a `put` of 1 MB failed after its timeout of 25 s, and now succeeds on one node. A connection that carries nothing was closed after 6.1 and 6.9 s, and now after 6.2 and 6.8 s. An idle one stays open.
 
 Three options were rejected without building them:
 
@@ -34,15 +34,19 @@ Three options were rejected without building them:
 
 **Cause.** The timeouts of 16 pages started together, although the pages wait for each other on the link.
 
-**Fix.** Each page that arrives restarts the timeouts of the other pages of its scan. At 4 Mbit/s, a scan of 16 ranges failed after three of them, and now completes.
+**Fix.** Each page that arrives restarts the timeouts of the other pages of its scan. At 4 Mbit/s, a scan of 16 ranges failed after three of them, and now completes on one node.
 Retrying a page alone, as Python does, does not work on a stream: the abandoned pages stay ahead of the retry.
 
 **Cost.** A scan of an unavailable range fails one timeout after its latest page, which is later than one timeout after the request.
 
+## Left open
+
+The last two fixes were tested on one node. On several nodes, [the upload](slow-upload-hedges-exceed-timeout.md) and [the scan](slow-scan-of-several-nodes-times-out.md) still fail.
+
 ## Record
 
 - Class: B
-- State: Fixed
+- State: Partly fixed
 - Test: `read_is_not_hedged_while_its_answer_arrives`, `upload_that_outlasts_the_keepalive_succeeds`, `scan_whose_pages_outlast_the_timeout_together_succeeds`
 - Cost of the fix: A write of 1 MiB fails over from a silent node after 5 s instead of 1 s
 - ID in the customer's list: FB27
