@@ -19,6 +19,8 @@ Found by an independent test of the Redis clients, by a model, with go-redis 9.2
 | Keep the cutoff until a pause, and withhold nothing | Callers who send right after their replies never pause. After one long pipeline, their connection would get refusals for 8 s instead of 1 s, on a healthy cluster. |
 | Release the replies shortly before 5 s have passed | `ReadTimeout` starts when the client's write returns, and the node knows neither that time nor the configured timeout. |
 
+In alternating runs with 4,750 commands, the client resent in 2 of 3 before the revert, and in 0 of 3 after it.
+
 ## Record
 
 - Class: A
