@@ -57,8 +57,8 @@ case, which 0.4.0 already excluded: its surviving copy is the older moment.
 
 | Option | Result |
 |---|---|
-| Return the later ranges to the earlier moment from their logs | [Built later](salvage-rollback.md). It works only if no checkpoint lies between the copies, and discards acknowledged writes that the directories have. |
+| Return the later ranges to the earlier moment from their logs | [Built later](salvage-rollback.md), and off by default. It works only if no checkpoint lies between the copies, and discards acknowledged writes that the directories have. |
 | Keep the replaced values, or every part on every key's range | Copies can be any time apart, so nothing could ever be dropped. |
 | Leave out the affected keys | They are unknown once the outcomes are forgotten, and a transaction without one of its keys is partial too. |
 | Refuse the restore even with `--accept-data-loss` | It would withhold the only copy of the data from an operator who has accepted a loss. |
-| **Refuse by default, and name the partial transactions in the refusal and in the option's help** | Chosen for the rest. Both used to speak only of lost writes. |
+| **Refuse by default, and name the partial transactions in the refusal and in the option's help** | Chosen. Both used to speak only of lost writes. |

@@ -19,7 +19,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A resolve of a script from below version 6 | `resolve_omits_the_encoded_lifetime_in_a_record_of_version_5` |
 | A backup, cursor or directory from below version 6 | `series_of_version_5_refuses_a_renamed_copy`, `cursor_of_version_5_expires_at_a_return_to_disk_snapshots` |
 | An interrupted restore below version 6 | **None** |
-| A salvage whose rollback fails | `rollback_finds_a_whole_state_after_a_checkpoint` |
+| Partial transactions in a salvage | `default_salvage_of_different_moments_has_whole_transactions`, `rollback_finds_a_whole_state_after_a_checkpoint` |
 | **Transactions, holds and expiry** | |
 | A copy within 3 s of a restart | `restart_extends_no_duration_in_immediate_copies` |
 | A reverted backward step | `duration_from_before_an_exceeded_backward_step_ends_on_time` |

@@ -2,6 +2,7 @@
 
 A salvage of directories from different moments was refused, and with `--accept-data-loss` it restored partial transactions. [No general repair exists](one-history.md#why-a-salvage-cannot-always-repair-them).
 An independent test, by a model, found that the later copies usually still contain the earlier log, and proposed to replay it.
+The result is `--roll-back-partial-transactions`, which is [off by default](#why-it-is-off-by-default).
 
 ## Options
 
@@ -11,13 +12,32 @@ An independent test, by a model, found that the later copies usually still conta
 | Void only the attempts, and keep the single-key writes behind them | Rejected. Those writes have had results that depend on the voided attempt, such as a bounded addition. |
 | Cut all ranges at one timestamp | Rejected. An idle range does not show when it was copied, and unrelated keys would lose writes. |
 | Record undo logs in every salvage | Rejected. They take memory, and a complete salvage must not change. |
-| **Replay unchanged with undo logs, after the checksum has failed** | Chosen. Each key keeps a prefix of its history, as in a backup's snapshot. |
+| **Replay unchanged with undo logs, after the checksum has failed** | Chosen. Each key keeps a prefix of its history, without the attempts that every salvage voids. |
 
 Whether a key has a part that is in no log is decided by its range's highest drained attempt at the snapshot. The key's own timestamp would be exact, but needs all keys of all ranges in memory. A wrong guess
 leaves the checksum above 0, and the salvage is then reported as before.
 
+## Why it is off by default
+
+Commit 77cd7384 made the rollback the default. An independent test of salvage, by a model, then ran the main use of the command: a range loses two disks, its survivor lags, and the other ranges serve until the operator stops them.
+[The rollback discarded the writes of intact ranges](bugs/salvage/salvage-rollback-discards-intact-ranges.md). With about 15 s between the loss and the stop, on 9 nodes with 3 replicas and 15 with 5:
+
+| Acknowledged writes | 544 | 537 | 958 | 717 | 870 | 915 |
+|---|---|---|---|---|---|---|
+| Lost without the rollback | 46 | 20 | 35 | 24 | 26 | 62 |
+| Lost with it | 278 | 274 | 618 | 292 | 574 | 534 |
+
+| Option | Result |
+|---|---|
+| Roll back by default only if every range has a majority of its directories | Rejected by reasoning. Old copies of a majority still discard everything since, without the operator's consent. |
+| Remove the rollback | Rejected. For snapshots that are seconds apart it repairs invariants across keys, as the results below show. |
+| **A switch that is off by default** | Chosen. Only the operator knows whether whole transactions or the latest writes matter more, and can salvage both ways. |
+
+The report counts the reverted keys. It does not count the discarded writes, because the undo logs have only request records, which also describe failed writes.
+
 ## Results
 
+These are of commit 77cd7384, and were not measured again after [attempts without an effect stopped cutting keys](bugs/salvage/salvage-rollback-discards-behind-void-attempt.md).
 Real processes ran four clients with bookings and bounded transfers on eight ranges, and each node was paused and copied in turn. Both executables salvaged the same copies, and the results were restored.
 The accounts must add up to 80. No booking that was acknowledged before the first copy was lost. The machine was shared, so the times are rough.
 
@@ -41,6 +61,8 @@ Up to 40 keys that are not reverted differ from the earlier result. The undo log
 
 ## Wrong guesses
 
+- **Whole transactions are always worth the later writes.** All runs above had copies at most 2 s apart per node, and none had a lost majority.
+- **An attempt without an outcome may have been applied, so its keys must be cut.** It may also never have been admitted, and be arbitrarily old.
 - **A checksum of 0 proves any result.** A merged store has neither a checksum nor a drained timestamp, so its parts look absent. Reverting their other keys would give 0, and leave those parts applied.
   The same holds for a damaged snapshot, and for a store of which only some keys are used. Such stores have no undo log, and that prevents the rollback.
 - **The checksum finds every partial transaction.** A queued attempt without one of its parts counts as void. A later attempt on that key may be applied by a retained outcome, and then fails its bound. It had no effect there,
@@ -48,5 +70,5 @@ Up to 40 keys that are not reverted differ from the earlier result. The undo log
 
 ## Cost
 
-Such a salvage reads the directories twice as often. It discards acknowledged writes that the directories hold, and lists their keys. On a hot key that is everything since the earliest copy, however old that is, so
-`--keep-partial-transactions` gives the earlier behavior. A running node tests one pointer per request record and per drain.
+Such a salvage reads the directories twice as often. It discards acknowledged writes that the directories hold, and lists their keys. On a hot key that is everything since the earliest copy, however old that is.
+A running node tests one pointer per request record and per drain.

@@ -459,8 +459,10 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A salvage evaluated version conditions without the version floor](salvage/salvage-lost-version-floor.md) | Fixed |
 | A | [A salvage of disk snapshots restores partial transactions](salvage/salvage-splits-transactions.md) | Partly fixed |
 | A | [A salvage replaced an acknowledged write by uncommitted attempts](salvage/salvage-uncommitted-attempt.md) | Fixed |
+| A | [A salvage's rollback discards writes behind an attempt that had no effect](salvage/salvage-rollback-discards-behind-void-attempt.md) | Fixed |
 | A | [A skipped write that had failed made a salvage drop a later one](salvage/salvage-inflated-version.md) | Fixed |
 | A | [A stale image or a later remnant replaced the last copy of a write](salvage/remnants-replaced.md) | Fixed |
+| A | [After a lost majority, a salvage discards acknowledged writes of intact ranges](salvage/salvage-rollback-discards-intact-ranges.md) | Fixed |
 | A | [After a salvage, the request IDs of missing keys counted as unused](salvage/salvage-missing-keys-ids.md) | Fixed |
 | A | [After the salvage of a damaged snapshot, an applied request ID executed again](salvage/salvage-lost-request-records.md) | Partly fixed at 0.3.0 |
 | A | [An incomplete salvage merged two orders of one key's writes](salvage/undecided-write-before-executed-one.md) | Fixed |

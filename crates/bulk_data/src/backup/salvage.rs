@@ -36,8 +36,10 @@ pub struct SalvageOptions {
     /// The `cluster_name` before a rename, and that of the directories that store none. A directory with any further name is
     /// that of a copy.
     pub former_cluster_name: Option<String>,
-    /// Each key keeps its latest state, even if a rollback could make all transactions whole.
-    pub keeps_partial_transactions: bool,
+    /// Reverts the keys of partial transactions, so that every transaction in the backup is whole. It is off by default, because
+    /// those keys lose all their later acknowledged writes, also in intact ranges. Turn it on if an invariant across keys matters
+    /// more than those writes, as for disk snapshots that are seconds apart. See `journal/salvage-rollback.md`.
+    pub rolls_back_partial_transactions: bool,
 }
 
 /// Where the keys of one interval of a salvaged backup come from.
@@ -64,6 +66,8 @@ pub struct SalvageReport {
     pub dependent_keys: BTreeSet<Bytes>,
     /// `None` unless a rollback has made all transactions whole. These keys then lack their latest writes in the directories.
     pub reverted_keys: Option<BTreeSet<Bytes>>,
+    /// The backup has a partial transaction on unknown keys, so every key is incomplete.
+    pub has_partial_transaction: bool,
     /// Each damage that was found, with its data directory.
     pub damages: Vec<(PathBuf, String)>,
 }
@@ -231,8 +235,8 @@ impl SalvagedFiles {
 }
 
 /// Writes the latest state of each key in `data_directories` as a backup to `output_directory`, which must be empty
-/// or absent. The data directories are only read. If that state has partial transactions, and the logs have an earlier one
-/// that is proven whole, the backup has that one.
+/// or absent. The data directories are only read. With [`SalvageOptions::rolls_back_partial_transactions`], an earlier state
+/// that is proven whole replaces one with partial transactions.
 pub fn salvage_backup(
     data_directories: &[PathBuf],
     options: &SalvageOptions,
@@ -256,7 +260,7 @@ pub fn salvage_backup(
     let (mut resolved, mut incomplete_keys, mut defect) = files.resolve_queues(may_mix_moments);
     if defect == Some(PARTIAL_TRANSACTION_DEFECT)
         && files.can_verify_rollback()
-        && !options.keeps_partial_transactions
+        && options.rolls_back_partial_transactions
     {
         // Undo logs take memory, so only a salvage that needs them records them.
         files.entries.iter().try_for_each(|entry| remove_file(output_directory, entry))?;
@@ -294,7 +298,15 @@ pub fn salvage_backup(
     let manifest = create_manifest(cluster, entries, &intervals, &incomplete_keys);
     manifest.save(output_directory)?;
     let backup = manifest.get_summary();
-    Ok(SalvageReport { backup, intervals, missing_keys, dependent_keys, reverted_keys, damages })
+    Ok(SalvageReport {
+        backup,
+        intervals,
+        missing_keys,
+        dependent_keys,
+        reverted_keys,
+        has_partial_transaction: defect == Some(PARTIAL_TRANSACTION_DEFECT),
+        damages,
+    })
 }
 
 /// Replaces the file of `entry` by one that also has the `effects` of its queues. A range whose request records `rollback`

@@ -18,8 +18,10 @@ use crate::progress::Progress;
 const COMPLETE_NOTICE: &str = "The backup has every acknowledged write, provided that the directories are the nodes' latest ones.";
 const INCOMPLETE_NOTICE: &str = "The backup may lack acknowledged writes to the keys that are incomplete or missing, \
     so `restore` needs --accept-data-loss. The intact, latest directories of a majority of a range's replicas hold all of its writes.";
-const ROLLBACK_NOTICE: &str = "Every transaction in the backup is whole. For that, the reverted keys have lost their latest writes, \
-    also acknowledged ones that the directories hold; --keep-partial-transactions keeps those.";
+const PARTIAL_TRANSACTION_NOTICE: &str = "The backup has the latest state of each key, and partial transactions. \
+    --roll-back-partial-transactions tries to revert their keys, which then lose their later acknowledged writes.";
+const FAILED_ROLLBACK_NOTICE: &str = "The rollback has found no state with whole transactions, \
+    so the backup has the latest state of each key, and partial transactions.";
 
 /// The arguments of `salvage`.
 #[derive(Debug, clap::Args)]
@@ -36,9 +38,10 @@ pub struct SalvageArguments {
     /// State that the directories with this cluster_name are of the same cluster before a rename, and not of a copy
     #[arg(long, value_name = "NAME")]
     renamed_from: Option<String>,
-    /// Keep the latest state of each key, even if directories from different moments then leave partial transactions; by default such keys return to an earlier state
+    /// Revert the keys of transactions that the directories have on only some keys; those keys lose all their later writes, also acknowledged ones
+    // `SalvageOptions::rolls_back_partial_transactions` and `journal/salvage-rollback.md` say why this is off, and when to turn it on.
     #[arg(long)]
-    keep_partial_transactions: bool,
+    roll_back_partial_transactions: bool,
 }
 
 /// Writes the backup. The status is a failure if it may lack an acknowledged write.
@@ -48,12 +51,12 @@ pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitSta
         output,
         latest_directories,
         renamed_from,
-        keep_partial_transactions,
+        roll_back_partial_transactions,
     } = arguments;
     let options = SalvageOptions {
         are_latest: latest_directories,
         former_cluster_name: renamed_from,
-        keeps_partial_transactions: keep_partial_transactions,
+        rolls_back_partial_transactions: roll_back_partial_transactions,
     };
     let report = salvage_backup(&data_directories, &options, &output, &Progress::start()).map_err(
         |error| match error {
@@ -64,7 +67,9 @@ pub fn run_salvage(arguments: SalvageArguments, is_json: bool) -> Result<ExitSta
             error => convert_error(error),
         },
     )?;
-    note_output_error(print_lines(is_json, &create_json(&report)?, &format_report(&report)));
+    let rollback_notice = format_rollback_notice(&report, roll_back_partial_transactions);
+    let document = create_json(&report, rollback_notice.as_deref())?;
+    note_output_error(print_lines(is_json, &document, &format_report(&report, rollback_notice)));
     Ok(ExitStatus::from_check(report.is_complete()))
 }
 
@@ -79,6 +84,20 @@ pub(super) fn print_lines(
 
 fn get_notice(report: &SalvageReport) -> &'static str {
     if report.is_complete() { COMPLETE_NOTICE } else { INCOMPLETE_NOTICE }
+}
+
+/// Returns `None` unless the directories have a partial transaction on unknown keys.
+fn format_rollback_notice(report: &SalvageReport, is_rollback_enabled: bool) -> Option<String> {
+    if let Some(keys) = &report.reverted_keys {
+        return Some(format!(
+            "Every transaction in the backup is whole. Reverted keys: {}. They have lost their latest writes, also \
+             acknowledged ones that the directories hold; a salvage without --roll-back-partial-transactions keeps those.",
+            keys.len()
+        ));
+    }
+    let notice =
+        if is_rollback_enabled { FAILED_ROLLBACK_NOTICE } else { PARTIAL_TRANSACTION_NOTICE };
+    report.has_partial_transaction.then(|| notice.into())
 }
 
 fn format_keys(KeyInterval { start, end }: &KeyInterval) -> String {
@@ -96,7 +115,7 @@ pub(super) fn create_intervals_json(intervals: &[KeyInterval]) -> Value {
     intervals.iter().map(|keys| add_keys(json!({}), keys)).collect()
 }
 
-fn format_report(report: &SalvageReport) -> Vec<String> {
+fn format_report(report: &SalvageReport, rollback_notice: Option<String>) -> Vec<String> {
     let mut lines = vec![format!("salvaged {}", describe_backup(&report.backup))];
     lines.extend(
         report.damages.iter().map(|(path, text)| format!("damage in {}: {text}", path.display())),
@@ -128,8 +147,8 @@ fn format_report(report: &SalvageReport) -> Vec<String> {
                 escape_bytes(key)
             )
         }));
-        lines.push(ROLLBACK_NOTICE.into());
     }
+    lines.extend(rollback_notice);
     lines.push(get_notice(report).into());
     lines
 }
@@ -140,7 +159,7 @@ fn add_keys(mut object: Value, keys: &KeyInterval) -> Value {
     object
 }
 
-fn create_json(report: &SalvageReport) -> Result<Value> {
+fn create_json(report: &SalvageReport, rollback_notice: Option<&str>) -> Result<Value> {
     let describe_interval = |SalvagedInterval { keys, data_directory, description }: &_| {
         let object = json!({
             "data_directory": data_directory.to_string_lossy(),
@@ -166,6 +185,8 @@ fn create_json(report: &SalvageReport) -> Result<Value> {
         .as_ref()
         .map(|keys| Value::from_iter(keys.iter().map(describe_key)))
         .into();
+    json["reverted_key_count"] = report.reverted_keys.as_ref().map_or(0, |keys| keys.len()).into();
+    json["rollback_notice"] = rollback_notice.into();
     json["damages"] = report.damages.iter().map(describe_damage).collect();
     json["is_complete"] = report.is_complete().into();
     json["notice"] = get_notice(report).into();

@@ -198,13 +198,16 @@ async fn salvage_of_directories_from_different_moments_reverts_a_partial_transac
     wait_until("node 1 has logged the outcome of the second transaction", async || {
         _ = fs::remove_dir_all(runner.get_path("partial"));
         take_disk_snapshot(&runner, 1, "later");
-        let line = "salvage later earlier -o partial --keep-partial-transactions";
+        let line = "salvage later earlier -o partial";
         runner.create_command(line).output().unwrap().status.code() == Some(1)
             && read_export(&runner, "--from-backup partial").contains(",second,")
     })
     .await;
 
-    let report = runner.run_json("salvage later earlier -o whole", 1);
+    let report =
+        runner.run_json("salvage later earlier -o whole --roll-back-partial-transactions", 1);
+    assert_eq!(report["reverted_key_count"], 4, "{report}");
+    assert!(report["rollback_notice"].as_str().unwrap().contains("Reverted keys: 4."), "{report}");
     assert_eq!(report["reverted_keys"].as_array().unwrap().len(), 4, "{report}");
     let target = Runner::start(1).await;
     let line = format!("restore {}", runner.get_path("whole").display());
@@ -219,19 +222,38 @@ async fn salvage_of_directories_from_different_moments_reverts_a_partial_transac
     assert_eq!(read_values(), ["second"; 8]);
 }
 
-/// The salvage gets node 2 from before a transaction.
-#[tokio::test]
-async fn salvage_of_directories_from_different_moments_is_incomplete() {
-    let runner = start_and_copy_second_node().await;
-    put_all_keys(&runner, "1");
+/// Salvages a new copy of node 1 and the `earlier` one of node 2 to `mixed`.
+async fn wait_until_salvage_is_partial(runner: &Runner) {
     wait_until("the transaction has settled on node 1, and the salvage reports it", async || {
         _ = fs::remove_dir_all(runner.get_path("mixed"));
-        take_disk_snapshot(&runner, 1, "later");
+        take_disk_snapshot(runner, 1, "later");
         let output = runner.create_command("salvage later earlier -o mixed").output().unwrap();
         output.status.code() == Some(1)
             && String::from_utf8_lossy(&output.stdout).contains("from different moments")
     })
     .await;
+}
+
+/// The only directory of node 2's ranges lacks a transaction, like a lagging survivor. The ranges of node 1 are intact.
+#[tokio::test]
+async fn salvage_keeps_the_writes_of_intact_ranges_after_a_partial_transaction() {
+    let runner = start_and_copy_second_node().await;
+    put_all_keys(&runner, "partial");
+    KEYS.iter().for_each(|key| _ = runner.run_line(format!("put {key} acknowledged"), 0));
+    wait_until_salvage_is_partial(&runner).await;
+    assert_eq!(read_export(&runner, "--from-backup mixed").matches(",acknowledged,").count(), 4);
+    let report = runner.run_json("salvage later earlier -o reported", 1);
+    assert_eq!(report["reverted_key_count"], 0, "{report}");
+    let notice = report["rollback_notice"].as_str().unwrap();
+    assert!(notice.contains("--roll-back-partial-transactions tries"), "{notice}");
+}
+
+/// The salvage gets node 2 from before a transaction.
+#[tokio::test]
+async fn salvage_of_directories_from_different_moments_is_incomplete() {
+    let runner = start_and_copy_second_node().await;
+    put_all_keys(&runner, "1");
+    wait_until_salvage_is_partial(&runner).await;
     assert_ne!(runner.run_json("restore mixed --dry-run", 0)["incomplete_keys"], json!([]));
     runner.run_line("fault kill 1 2", 0);
     let [first, second] = [1, 2].map(|node| get_data_directory(&runner, node));

@@ -1,7 +1,9 @@
 //! Returns the stores of different moments to a state with whole transactions.
 //!
-//! The parts of a key ascend, so one pass over all attempts finds each key's *cutoff*: its first attempt that is not void, and
-//! that lacks a part or follows the cutoff of another key. Each key keeps the prefix of its history before its cutoff.
+//! The parts of a key ascend, so one pass over all attempts finds each key's *cutoff*: its first applied or undecided attempt
+//! that lacks a part, has a failing part or follows the cutoff of another key. Each key keeps its history before its cutoff.
+//! A void or aborted attempt has changed no key, so it is no cutoff. As in [`SalvagedQueues::resolve_queues`], one that lacks
+//! both a logged outcome and a part is void.
 //!
 //! An undo log starts at its range's snapshot, so it may lack such an attempt. The part checksum then rejects the result.
 
@@ -10,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use epochkv_types::{KeyInterval, KeySet};
 
+use super::evaluation::JointEvaluator;
 use super::{QueueEffects, SalvagedQueues};
 use crate::store::{KeyUndoLog, UndoLog};
 use crate::{
@@ -155,29 +158,36 @@ impl SalvagedQueues {
         parts
     }
 
-    /// Returns the first discarded attempt of each key that has one, and the logged outcomes of the other attempts.
+    /// Returns the first discarded attempt of each key that has one, and the outcomes of the other attempts.
     fn find_cutoffs(&self) -> (BTreeMap<Bytes, Attempt>, BTreeMap<Attempt, AttemptOutcome>) {
         let (mut cutoffs, mut outcomes) = (BTreeMap::new(), BTreeMap::new());
+        let (mut evaluator, queued_parts) = JointEvaluator::new(self.queues.iter().cloned());
+        let mut queued_attempts =
+            queued_parts.chunk_by(|first, second| first.attempt == second.attempt).peekable();
         for parts in self.list_parts().chunk_by(|first, second| first.attempt == second.attempt) {
             let FoundPart { attempt, key, other_keys, .. } = parts[0];
-            let outcome = (self.logged_outcomes.get(&attempt).copied())
-                .or_else(|| parts.iter().find_map(|part| part.outcome));
+            let queued =
+                queued_attempts.next_if(|parts| parts[0].attempt == attempt).unwrap_or_default();
             let mut keys = other_keys.copy_keys();
             keys.push(key.clone());
             let is_found = |key: &Bytes| parts.binary_search_by_key(&key, |part| part.key).is_ok();
-            // Without an outcome, the attempt needs the vote of every part.
-            let is_present = |key: &Bytes| {
-                is_found(key) || (outcome.is_some() && self.undo_logs.may_precede_log(key, attempt))
-            };
+            let outcome = (self.logged_outcomes.get(&attempt).copied())
+                .or_else(|| parts.iter().find_map(|part| part.outcome))
+                .or_else(|| (!keys.iter().all(is_found)).then_some(AttemptOutcome::Void))
+                .or_else(|| evaluator.find_outcome(queued, false));
+            let is_present =
+                |key: &Bytes| is_found(key) || self.undo_logs.may_precede_log(key, attempt);
             let is_whole = keys.iter().all(|key| is_present(key) && !cutoffs.contains_key(key))
-                && !parts.iter().any(|part| part.has_failed);
-            if is_whole || outcome == Some(AttemptOutcome::Void) {
-                outcomes.extend(outcome.map(|outcome| (attempt, outcome)));
-                continue;
+                && !parts.iter().any(|part| part.has_failed)
+                && queued.iter().all(|part| evaluator.find_vote(part) == Some(Vote::Yes));
+            match outcome.filter(|&outcome| is_whole || outcome != AttemptOutcome::Applied) {
+                Some(outcome) => {
+                    outcomes.insert(attempt, outcome);
+                    evaluator.pass_attempt(queued, outcome);
+                }
+                // Every key has admitted the attempt, so the later parts of a key that lacks it follow a gap.
+                None => keys.into_iter().for_each(|key| _ = cutoffs.entry(key).or_insert(attempt)),
             }
-            // Every key of an applied attempt has admitted it, so the later parts of a key that lacks it follow a gap.
-            keys.retain(|key| outcome == Some(AttemptOutcome::Applied) || is_found(key));
-            keys.into_iter().for_each(|key| _ = cutoffs.entry(key).or_insert(attempt));
         }
         (cutoffs, outcomes)
     }

@@ -1,6 +1,6 @@
 //! The rollback of stores from different moments, against a serial execution.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use epochkv_kv::*;
@@ -99,25 +99,41 @@ fn replay_prefixes(
     (items, queues)
 }
 
-/// Returns the value of each key, and the keys on which each request has a record.
+/// Returns the value of each key, and for each request and key with a record, whether the request is applied.
 fn read_result(
     mut items: Vec<BackupItem>,
     effects: &QueueEffects,
-) -> (Vec<i64>, BTreeSet<(usize, u8)>) {
+) -> (Vec<i64>, BTreeMap<(usize, u8), bool>) {
     items.extend(effects.iter_backup_items());
-    let (mut values, mut records) = (vec![0; KEY_COUNT as usize], BTreeSet::new());
+    let (mut values, mut records) = (vec![0; KEY_COUNT as usize], BTreeMap::new());
     for BackupItem { key, record } in merge_items(items) {
         match record {
             RestoredRecord::Key { value: Some(value), .. } => {
                 values[key[0] as usize] = parse_counter(&value).unwrap()
             }
-            RestoredRecord::Request { request_id, .. } => {
-                records.insert((parse_counter(&request_id).unwrap() as usize, key[0]));
+            RestoredRecord::Request { request_id, result, .. } => {
+                let index = parse_counter(&request_id).unwrap() as usize;
+                records.insert((index, key[0]), result.status == WriteStatus::Applied);
             }
             _ => {}
         }
     }
     (values, records)
+}
+
+/// Returns whether the request at `index` is a transaction that `key` has not settled, and whose part on another key is outside
+/// that key's `bounds`. A salvage may void it, and keep the later requests.
+fn may_be_void(history: &History, bounds: &[(usize, usize)], key: u8, index: usize) -> bool {
+    let find_position =
+        |key: usize| history.logs[key].iter().position(|item| item.1 == Some(index));
+    let key = key as usize;
+    let later_items = &history.logs[key][find_position(key).unwrap()..bounds[key].1];
+    !later_items.iter().any(|(item, _)| matches!(item, LogItem::Settle(_)))
+        && bounds.iter().enumerate().any(|(other_key, &(start, end))| {
+            other_key != key
+                && find_position(other_key)
+                    .is_some_and(|position| !(start..end).contains(&position))
+        })
 }
 
 fn generate_requests() -> impl Strategy<Value = Vec<Request>> {
@@ -145,17 +161,34 @@ proptest! {
         };
         items.retain(|item| !rollback.is_discarded_item(item));
         let (values, records) = read_result(items, &rollback.effects);
+        // A request after a void attempt is evaluated without that attempt.
+        let first_void_index = (0..).zip(&bounds).flat_map(|(key, &(_, end))| {
+            let indexes = history.logs[key as usize][..end].iter().filter_map(|&(_, index)| index);
+            Vec::from_iter(indexes.filter(|&index| may_be_void(&history, &bounds, key, index)))
+        }).min().unwrap_or(usize::MAX);
         for (key, &(_, end)) in (0..).zip(&bounds) {
             let indexes = history.logs[key as usize][..end].iter().filter_map(|&(_, index)| index);
-            let are_kept = Vec::from_iter(indexes.clone().map(|index| records.contains(&(index, key))));
+            let is_kept = |index| records.contains_key(&(index, key));
+            let required = indexes.clone().filter(|&index| is_kept(index) || !may_be_void(&history, &bounds, key, index));
+            let are_kept = Vec::from_iter(required.map(is_kept));
             prop_assert!(are_kept.is_sorted_by_key(|is_kept| !is_kept), "key {key}: {are_kept:?}");
-            prop_assert_eq!(are_kept.contains(&false), rollback.reverted_keys.contains_key(&[key][..]));
-            let applied = indexes.filter(|&index| records.contains(&(index, key)) && history.are_applied[index]);
-            for index in applied.clone() {
-                let is_whole = requests[index].deltas.keys().all(|&key| records.contains(&(index, key)));
-                prop_assert!(is_whole, "request {index} is partial");
+            if rollback.reverted_keys.contains_key(&[key][..]) {
+                prop_assert!(indexes.clone().next_back().is_some_and(|index| !is_kept(index)));
+            } else {
+                prop_assert!(!are_kept.contains(&false), "key {key} is shortened, and not named");
             }
-            prop_assert_eq!(values[key as usize], applied.map(|index| requests[index].deltas[&key]).sum::<i64>());
+            let mut value = 0;
+            for index in indexes.filter(|&index| is_kept(index)) {
+                let is_applied = records[&(index, key)];
+                prop_assert!(index > first_void_index || is_applied == history.are_applied[index]);
+                if is_applied {
+                    let is_whole = requests[index].deltas.keys().all(|&key| records.get(&(index, key)) == Some(&true));
+                    prop_assert!(is_whole, "request {index} is partial");
+                    value += requests[index].deltas[&key];
+                    prop_assert!((0..=12).contains(&value));
+                }
+            }
+            prop_assert_eq!(values[key as usize], value);
         }
     }
 }
@@ -187,6 +220,51 @@ fn rollback_keeps_independent_transactions() {
 #[should_panic(expected = "the rollback has failed")]
 fn rollback_finds_a_whole_state_after_a_checkpoint() {
     check_rollback_of_second_transaction(4);
+}
+
+/// Key 1 lacks an attempt that adds `delta` to it and to key 0, and that `settling_keys` settle. A plain write to key 0 follows.
+/// Key 3 lacks an unrelated transaction, which key 2 has applied.
+fn check_write_after_attempt_without_effect(delta: i64, settling_keys: &[u8]) {
+    let history = create_history(&[
+        create_request([(0, delta), (1, delta)], settling_keys),
+        Request { deltas: [(0, 2)].into(), settling_keys: Vec::new() },
+        create_request([(2, 4), (3, 4)], &[2]),
+    ]);
+    let bounds = [(0, history.logs[0].len()), (0, 0), (0, 2), (0, 0)];
+    let (items, queues) = replay_prefixes(&history, &bounds);
+    let rollback = queues.roll_back_transactions().unwrap();
+    assert_eq!(read_result(items, &rollback.effects).0, [2, 0, 0, 0]);
+    assert_eq!(Vec::from_iter(rollback.reverted_keys.keys().map(|key| key[0])), [2]);
+}
+
+#[test]
+fn rollback_keeps_writes_after_an_attempt_that_lacks_a_part_and_an_outcome() {
+    check_write_after_attempt_without_effect(5, &[]);
+}
+
+#[test]
+fn rollback_keeps_writes_after_an_aborted_attempt_that_lacks_a_part() {
+    check_write_after_attempt_without_effect(-5, &[0]);
+}
+
+/// Resolves the queues without a rollback. Key 0 has applied a transaction, and key 1 has its first `command_count` commands.
+fn check_transaction_without_rollback(command_count: usize) {
+    let history = create_history(&[create_request([(0, 1), (1, 1)], &[0, 1])]);
+    let (items, queues) = replay_prefixes(&history, &[(0, 2), (0, command_count)]);
+    let (values, _) = read_result(items, &queues.resolve_queues(&KeySet::default()).effects);
+    assert_eq!(values[0], values[1], "the transaction is partial");
+}
+
+#[test]
+fn default_salvage_of_one_moment_has_whole_transactions() {
+    check_transaction_without_rollback(2);
+}
+
+/// An expected failure: by default, a salvage reverts no key.
+#[test]
+#[should_panic(expected = "the transaction is partial")]
+fn default_salvage_of_different_moments_has_whole_transactions() {
+    check_transaction_without_rollback(0);
 }
 
 /// The merged store has the part of key 1, and neither its checksum nor its timestamp. Reverting key 0 would give a checksum of 0.
