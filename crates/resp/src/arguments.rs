@@ -40,6 +40,9 @@ pub enum CommandError {
     /// The name of the command that needs `ONCE`.
     #[error("ERR the node has require_request_ids set; use ONCE <request-id> {0} ...")]
     WriteWithoutId(String),
+    /// The message of a command that exceeds the node's size limit.
+    #[error("ERR {0}")]
+    TooLarge(String),
     #[error("NOSCRIPT No matching script. Please use EVAL.")]
     UnknownScript,
     #[error("NOPROTO unsupported protocol version")]
@@ -64,14 +67,15 @@ impl CommandError {
         matches!(self, Self::Unsupported(..) | Self::Incompatible(_))
     }
 
-    /// Returns whether the error depends on the token, which can change between the attempts of a command.
-    pub fn is_access_error(&self) -> bool {
-        matches!(self, Self::Unauthenticated | Self::Forbidden(..))
+    /// Returns whether the error depends on the token or on `max_message_bytes`, which can change between the attempts of a
+    /// queued command.
+    pub fn is_admission_error(&self) -> bool {
+        matches!(self, Self::Unauthenticated | Self::Forbidden(..) | Self::TooLarge(_))
     }
 
     /// Returns whether an earlier attempt may have passed the check, with another token or on a node with other settings.
     pub fn may_differ_between_attempts(&self) -> bool {
-        self.is_access_error()
+        self.is_admission_error()
             || matches!(self, Self::CounterWithoutId(_) | Self::WriteWithoutId(_))
     }
 

@@ -538,7 +538,8 @@ impl<'a> Connection<'a> {
                 Ok(Some(Input::TooLarge(size, arguments))) if size > max_size => {
                     let message =
                         format!("command size {size} exceeds the limit of {max_size} bytes");
-                    (format_limit_error(message, &arguments), arguments)
+                    self.session.record_large_command(&arguments, message.clone());
+                    return Some(Action::Reply(format_limit_error(message, &arguments)));
                 }
                 Ok(Some(Input::TooLarge(size, arguments))) => {
                     self.memory.record_refusal();

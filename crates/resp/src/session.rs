@@ -104,7 +104,7 @@ impl<'a> Session<'a> {
                 if error != CommandError::ArgumentCount("watch") || self.transaction.is_open() {
                     self.record_refused_command(command);
                 }
-                self.transaction.record_access_error(&error);
+                self.transaction.record_admission_error(&error);
                 Action::Reply(match is_exec {
                     // `EXECABORT` would deny the effect of the attempt that a library is resending.
                     true if error.may_differ_between_attempts() => Reply::from_refusal(true, error),
@@ -135,6 +135,12 @@ impl<'a> Session<'a> {
             }
             _ => {}
         }
+    }
+
+    /// Like [`Self::record_refused_command`], for a command that exceeds the node's size limit, as `message` says.
+    pub fn record_large_command(&mut self, arguments: &[Bytes], message: String) {
+        self.record_refused_command(arguments);
+        self.transaction.record_admission_error(&CommandError::TooLarge(message));
     }
 
     /// Like [`Self::record_refused_command`], for a command that is refused for overload.

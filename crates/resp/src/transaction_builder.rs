@@ -54,8 +54,8 @@ pub struct TransactionBuilder {
     watched_size: usize,
     /// Whether a `WATCH` was refused, so that `watched_keys` lacks its keys.
     has_refused_watch: bool,
-    /// The error with which the token has failed the transaction or its `WATCH`. It may have permitted an earlier attempt.
-    access_error: Option<CommandError>,
+    /// The error with which the token or the size limit has failed the transaction or its `WATCH`. An earlier attempt may have passed.
+    admission_error: Option<CommandError>,
 }
 
 fn compute_watched_size(keys: &BTreeMap<Bytes, WatchedVersion>) -> usize {
@@ -103,10 +103,10 @@ impl TransactionBuilder {
         }
     }
 
-    /// Notes that a command has got `error`, if that depends on the token and has failed the next transaction.
-    pub fn record_access_error(&mut self, error: &CommandError) {
-        if error.is_access_error() && (self.is_open() || self.has_refused_watch) {
-            self.access_error = Some(error.clone());
+    /// Notes that a command has got `error`, if that depends on the token or the size limit, and has failed the next transaction.
+    pub fn record_admission_error(&mut self, error: &CommandError) {
+        if error.is_admission_error() && (self.is_open() || self.has_refused_watch) {
+            self.admission_error = Some(error.clone());
         }
     }
 
@@ -130,7 +130,7 @@ impl TransactionBuilder {
     pub fn remove_failed_watches(&mut self) {
         self.watched_keys.retain(|_, version| version.get().is_some());
         self.watched_size = compute_watched_size(&self.watched_keys);
-        (self.has_refused_watch, self.access_error) = (false, None);
+        (self.has_refused_watch, self.admission_error) = (false, None);
     }
 
     /// Adds `keys` to the watched ones, and returns the task that reads their versions. A key keeps its first version.
@@ -175,7 +175,7 @@ impl TransactionBuilder {
         kind: TransactionKind,
         request_id: Option<Bytes>,
     ) -> Result<TransactionTask, CommandError> {
-        if let Some(error) = self.access_error {
+        if let Some(error) = self.admission_error {
             return Err(error);
         }
         let Phase::Open(mut queued) = self.phase else { return Err(CommandError::PreviousErrors) };

@@ -9,11 +9,12 @@ Found by an independent test of the clients, by a model.
 **Fix.** If the token has failed the transaction, its `WATCH` or its last command, the reply is `UNKNOWN` with the cause `NOPERM` or `NOAUTH`. A queued command keeps its own error.
 
 `require_request_ids` and the rule on counters had the same mistake, for a resend to a node with other settings. They now give `UNKNOWN` with the cause `ERR`, and the same text.
-A single command keeps its `ERR`, as it keeps `NOPERM`: neither code says that an earlier attempt had no effect. Nor does the `ERR` of a queued command above a smaller `max_message_bytes`, but its transaction still gets `EXECABORT`.
+A single command keeps its `ERR`, as it keeps `NOPERM`: neither code says that an earlier attempt had no effect.
+A queued command or a `WATCH` above `max_message_bytes` had the mistake too, and its transaction now gets the same `UNKNOWN`.
 
 ## Record
 
 - Class: A
-- State: Fixed for tokens and the rules on request IDs
-- Test: `resend_with_a_narrowed_or_missing_token_does_not_deny_the_effect_of_a_transaction`, `stricter_node_does_not_deny_the_effect_of_a_resent_transaction`; `smaller_message_limit_does_not_deny_the_effect_of_a_resent_transaction` is the expected failure
-- Cost of the fix: A first attempt with an insufficient token, or without a required `ONCE`, gets `UNKNOWN` too
+- State: Fixed
+- Test: `resend_with_a_narrowed_or_missing_token_does_not_deny_the_effect_of_a_transaction`, `stricter_node_does_not_deny_the_effect_of_a_resent_transaction`, `smaller_message_limit_does_not_deny_the_effect_of_a_resent_transaction`
+- Cost of the fix: A first attempt with an insufficient token, without a required `ONCE`, or with a command above `max_message_bytes` gets `UNKNOWN` too

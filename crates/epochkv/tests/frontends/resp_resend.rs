@@ -71,9 +71,7 @@ fn stricter_node_does_not_deny_the_effect_of_a_resent_transaction() {
     }
 }
 
-/// An expected failure: a command above `max_message_bytes` counts as invalid on every node.
 #[test]
-#[should_panic(expected = "max_message_bytes 2000000: -EXECABORT")]
 fn smaller_message_limit_does_not_deny_the_effect_of_a_resent_transaction() {
     let value = "v".repeat(700_000);
     for max_size in [4_000_000, 2_000_000] {
@@ -86,5 +84,8 @@ fn smaller_message_limit_does_not_deny_the_effect_of_a_resent_transaction() {
             reply == "*1 +OK" || reply.starts_with(REFUSED_WRITE),
             "max_message_bytes {max_size}: {reply}"
         );
+        let is_applied = max_size == 4_000_000;
+        assert_eq!(client.execute_inline("EXISTS a b c"), if is_applied { ":3" } else { ":0" });
+        assert_eq!(execute_transaction(&mut client, &["SET d 1"], "EXEC"), "*1 +OK");
     }
 }
