@@ -6,10 +6,19 @@ A lead from an independent test of the clients, by a model.
 
 **Cause.** The request's fingerprint has the hold's ID as it was given, although the operation ignores its case. The code of `extend` and `release` is the same.
 
-**Fix.** None. Fingerprints are part of the disk format. If the node converted the ID to lower case, an unchanged retry in upper case would no longer match its record from release 0.4.0, which is the more likely request.
+**Fix.** A node whose client's request gets `id_mismatch` submits it again with the hold's UUID in lower case, and then in upper case. That covers `confirm`, `extend`, `release` and a confirmation in a transaction.
+Each submission is a retry that the client could have sent, so no replica, record or message changes, and a record of release 0.4.0 matches too.
+
+| Option | Outcome |
+|---|---|
+| The node converts the ID to lower case | Rejected: an unchanged retry in upper case would no longer match its record from release 0.4.0. |
+| The replica compares the fingerprints of all cases | Rejected: the origin computes that of a transaction, and replicas of two releases would vote differently. |
+
+**Remaining.** If the first attempt had a UUID in mixed case, only the same spelling matches. The same holds for a transaction whose hold IDs had different cases.
 
 ## Record
 
 - Class: C
-- State: Open
-- Test: `confirmation_is_retried_with_the_uuid_of_its_hold_in_another_case`, an expected failure
+- State: Fixed unless the first attempt had a mixed case
+- Test: `change_of_a_hold_is_retried_with_its_uuid_in_another_case`; `confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case` is the expected failure
+- Cost of the fix: A true mismatch on a hold takes up to two further submissions, each with its own request timeout in a transaction

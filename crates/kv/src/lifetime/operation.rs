@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{ClockStep, Expiry, TimeBounds};
+use crate::request_id::find_case_variants;
 use crate::validation::{get_condition_size, validate_request_id_size};
 use crate::{Condition, InvalidCommand, Operation};
 
@@ -190,6 +191,16 @@ impl Operation {
         is_affected
     }
 
+    /// Converts the UUID in the hold ID of a confirmation, an extension or a release to upper or lower case. That changes
+    /// only the fingerprint. Returns whether the ID has changed.
+    pub fn convert_hold_id_case(&mut self, is_uppercase: bool) -> bool {
+        let Self::Lifetime(operation) = self else { return false };
+        let Some(hold_id) = operation.find_hold_id_mut() else { return false };
+        let Some(variants) = find_case_variants(hold_id) else { return false };
+        let converted = Bytes::copy_from_slice(&variants[usize::from(is_uppercase)]);
+        std::mem::replace(hold_id, converted) != *hold_id
+    }
+
     /// Returns whether this is the expiry of a key or of a hold, or the correction of a deadline.
     pub fn is_expiry(&self) -> bool {
         use LifetimeOperation::{CorrectDeadline, Expire, ReturnHold};
@@ -279,6 +290,19 @@ impl LifetimeOperation {
                 | Self::StoreReceipt { .. }
                 | Self::SetExpiry { returns_previous: true, .. }
         ) || matches!(self, Self::ValidateRead { receipt, .. } if !receipt.is_empty())
+    }
+
+    /// Returns the hold ID that a client has given.
+    fn find_hold_id_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::ConfirmHold { hold_id }
+            | Self::ExtendHold { hold_id, .. }
+            | Self::ReturnHold { hold_id, passed_ms: None, .. } => Some(hold_id),
+            Self::OnCoveredHold { operation, .. } | Self::AfterClockSteps { operation, .. } => {
+                operation.find_hold_id_mut()
+            }
+            _ => None,
+        }
     }
 
     fn find_expiry_mut(&mut self) -> Option<&mut Expiry> {

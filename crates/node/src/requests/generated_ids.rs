@@ -163,7 +163,7 @@ mod tests {
     use epochkv_control::{ClusterVersion, NodeInfo};
     use epochkv_kv::{Command, Operation, WriteResult};
 
-    use super::super::{Location, WriteCharge};
+    use super::super::{HoldIdCase, Location, WriteCharge};
     use super::*;
     use crate::format::Metadata;
     use crate::log_buffer::LogBuffer;
@@ -230,6 +230,7 @@ mod tests {
             tried: Default::default(),
             deferred_refusal: None,
             checked_version: None,
+            hold_id_case: HoldIdCase::Original,
         }
     }
 
@@ -294,6 +295,7 @@ mod tests {
                 tried: Default::default(),
                 deferred_refusal: is_deferred.then(|| Box::new(Refusal::Full(String::new()))),
                 checked_version: None,
+                hold_id_case: HoldIdCase::Original,
             };
             let result = WriteResult {
                 status: WriteStatus::IdExpired,

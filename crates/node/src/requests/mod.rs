@@ -3,6 +3,7 @@
 mod configuration_entries;
 mod first_use;
 mod generated_ids;
+mod hold_ids;
 mod pending;
 mod redirecting_peers;
 mod responses;
@@ -21,6 +22,7 @@ use smallvec::SmallVec;
 
 use self::configuration_entries::ConfigurationEntries;
 pub(crate) use self::generated_ids::{check_local_id_time, find_local_id_time_ms};
+use self::hold_ids::HoldIdCase;
 use self::pending::PendingTable;
 use self::redirecting_peers::RedirectingPeers;
 pub(crate) use self::routing::get_attempt_timeout_us;
@@ -107,6 +109,7 @@ struct PendingRequest {
     deferred_refusal: Option<Box<crate::Refusal>>,
     /// Set if `request` is the read of a [`VersionCheck`]: the cluster version that the client's request needs.
     checked_version: Option<crate::ClusterVersion>,
+    hold_id_case: HoldIdCase,
 }
 
 /// Admits the requests of a node, takes each to a replica that serves, and answers it.

@@ -64,6 +64,9 @@ impl RequestRouter {
             Some(min_version) => convert_read_response(response, min_version, context),
             None => pending.convert_part_result(response),
         };
+        if pending.advance_hold_id_case(&response) {
+            return self.resubmit_request(pending, context);
+        }
         let response =
             pending.replace_clock_error(pending.replace_uncertain_expiry(response), context);
         let is_uncertain = pending.open_attempt_count > 0 && pending.request.has_effect();

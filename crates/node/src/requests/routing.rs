@@ -182,6 +182,7 @@ impl RequestRouter {
             tried: SmallVec::new(),
             deferred_refusal: None,
             checked_version,
+            hold_id_case: super::HoldIdCase::Original,
         };
         match admission {
             Ok(()) => {
@@ -407,7 +408,7 @@ impl RequestRouter {
         hops.min_by_key(|&(cost, _)| cost).map(|(_, hop)| hop)
     }
 
-    fn store_request(&mut self, request_number: u64, pending: PendingRequest) {
+    pub(super) fn store_request(&mut self, request_number: u64, pending: PendingRequest) {
         if pending.location == Location::Queued {
             self.queued.push_back(request_number);
         }
