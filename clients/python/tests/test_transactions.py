@@ -139,10 +139,10 @@ def test_result_is_true_only_if_it_has_applied(client: Client, prefix: str) -> N
         assert bool(client.create_hold(f"{prefix}{is_expected}", {prefix: 1}, 600)) is is_expected
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a known issue")
 def test_get_many_reports_a_hold(client: Client, prefix: str) -> None:
     client.put(prefix + "leg", "10")
     client.create_hold(prefix + "hold", {prefix + "leg": 1}, 600)
-    if not client.get(prefix + "hold").is_hold:
-        pytest.fail("get reports no hold")
+    assert client.get(prefix + "hold").is_hold
     assert client.get_many([prefix + "hold"])[0].is_hold
+    results = client.get_many([prefix + "leg", prefix + "hold", prefix + "absent"])
+    assert [result.is_hold for result in results] == [False, True, False]

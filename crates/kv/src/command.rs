@@ -159,7 +159,7 @@ pub struct WriteResult {
     pub version: u64,
     /// Whether the key had a value before the command.
     pub was_present: bool,
-    /// For an add: the new value if applied, the current value if out of bounds.
+    /// For an add: the new value if applied, the current value if out of bounds. See also [`Self::has_hold_marker`].
     pub counter: Option<i64>,
     /// For a get, or a put with `returns_previous`: the value before the command.
     pub previous_value: Option<Bytes>,

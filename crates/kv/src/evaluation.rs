@@ -130,7 +130,16 @@ pub(crate) fn evaluate_part(
         // Each operation starts from the version before the part, so that they raise it by 1 together.
         let current =
             KeyRecord { version: state.version, ..new_state.as_ref().unwrap_or(state).as_record() };
-        let (result, record) = evaluate_change(change, part.hides_hold, current, 0, &mut buffer);
+        let (mut result, record) =
+            evaluate_change(change, part.hides_hold, current, 0, &mut buffer);
+        // No record stores the result of a read part, and `hides_hold` implies cluster version 6.
+        if current.lifetime.is_hold()
+            && matches!(change, Change::Get)
+            && part.id.is_none()
+            && part.hides_hold
+        {
+            result.mark_hold();
+        }
         if let Some(record) = record {
             new_state = Some(new_state.as_ref().unwrap_or(state).create_successor(record));
         }

@@ -176,7 +176,7 @@ class ReadResult:
     ttl_s: float | None = None
     """The time until the key expires; `None` if it never does, and always from `get_many`."""
     is_hold: bool = False
-    """Whether the key is a hold; always `False` from `get_many`."""
+    """Whether the key is a hold. `get_many` reports that since cluster version 6."""
 
 
 @dataclass(frozen=True)

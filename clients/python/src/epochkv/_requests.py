@@ -266,7 +266,10 @@ def _decode_get(response: proto.GetResponse, _request_id: bytes) -> ReadResult:
 
 def _decode_gets(response: proto.TransactionResponse, request_id: bytes) -> list[ReadResult]:
     results = _decode_transaction(response, request_id).results
-    return [ReadResult(result.value, result.version or 0) for result in results]
+    return [
+        ReadResult(result.value, result.version or 0, is_hold=message.is_hold)
+        for result, message in zip(results, response.results, strict=True)
+    ]
 
 
 def _decode_write(response: proto.WriteResponse, request_id: bytes) -> WriteResult:

@@ -107,7 +107,8 @@ impl From<kv::TransactionResult> for proto::TransactionResponse {
                     status,
                     version: Some(exact.version),
                     was_present: exact.was_present,
-                    counter: exact.counter,
+                    counter: exact.counter.filter(|_| !exact.has_hold_marker()),
+                    is_hold: exact.has_hold_marker(),
                     value: exact.previous_value,
                 },
                 _ => proto::OperationResult { status, ..Default::default() },
@@ -134,20 +135,20 @@ impl TryFrom<proto::TransactionResponse> for kv::TransactionResult {
             }
         };
         let decode = |result: proto::OperationResult| {
-            let proto::OperationResult { status, version, was_present, counter, value } = result;
+            let proto::OperationResult { status, version, was_present, counter, value, is_hold } =
+                result;
             if status == 0 {
                 return Ok(kv::OperationResult::Unreported);
             }
             let status = decode_write_status(status)?;
             Ok(version.map_or(kv::OperationResult::Status(status), |version| {
                 let previous_value = value;
-                kv::OperationResult::Exact(kv::WriteResult {
-                    status,
-                    version,
-                    was_present,
-                    counter,
-                    previous_value,
-                })
+                let mut exact =
+                    kv::WriteResult { status, version, was_present, counter, previous_value };
+                if is_hold {
+                    exact.mark_hold();
+                }
+                kv::OperationResult::Exact(exact)
             }))
         };
         let operations = response.results.into_iter().map(decode).collect::<Result<_, Error>>()?;

@@ -181,23 +181,97 @@ async fn resolve_on_a_counter_reports_or_cancels_a_release() {
     assert_eq!(client.resolve("leg", "second").await.unwrap().status, WriteStatus::Applied);
 }
 
-/// An expected failure: the fingerprint of a request has the hold's ID as it was given.
+const HOLD_ID: &str = "6f1c2a9e-3b7d-4c58-9a10-d2e4f6a8b0c1";
+const MIXED_CASE_HOLD_ID: &str = "6F1C2A9E-3b7d-4c58-9a10-d2e4f6a8b0c1";
+
+/// Executes `action` on the hold `key`, with `request_id` equal to `key`. Returns whether it has applied.
+async fn change_hold(
+    client: &epochkv_client::Client,
+    action: &str,
+    key: &str,
+    hold_id: &str,
+) -> Result<bool, epochkv_client::Error> {
+    let (key, hold_id) = (key.to_owned(), hold_id.to_owned());
+    let request = match action {
+        "confirm" => client.confirm_hold(key.clone(), hold_id),
+        "extend" => client.extend_hold(key.clone(), hold_id, Duration::from_secs(900)),
+        "release" => client.release_hold(key.clone(), hold_id),
+        _ => {
+            let transaction = client.transact().confirm_hold(key.clone(), hold_id);
+            let result = transaction.reserve(format!("{key}/leg"), 1).with_request_id(key).await?;
+            return Ok(result.status == epochkv_client::TransactionStatus::Applied);
+        }
+    };
+    Ok(request.with_request_id(key).await?.status == WriteStatus::Applied)
+}
+
+async fn create_hold_with_uuid(client: &epochkv_client::Client, key: &str) {
+    let leg = format!("{key}/leg");
+    client.put(leg.clone(), "10").await.unwrap();
+    let ttl = Duration::from_secs(600);
+    let result = client.create_hold(key.to_owned(), HOLD_ID, [(leg, 1)], ttl).await.unwrap();
+    assert_eq!(result.status, WriteStatus::Applied);
+}
+
 #[tokio::test]
-#[should_panic(expected = "the retry with the hold's UUID in upper case")]
-async fn confirmation_is_retried_with_the_uuid_of_its_hold_in_another_case() {
-    const HOLD_ID: &str = "6f1c2a9e-3b7d-4c58-9a10-d2e4f6a8b0c1";
+async fn change_of_a_hold_is_retried_with_its_uuid_in_another_case() {
+    let cluster = crate::common::start_cluster(3).await;
+    let client = crate::common::connect_client(&cluster, None).await;
+    let uppercase_id = HOLD_ID.to_uppercase();
+    for (action, expected_count) in
+        [("confirm", "9"), ("extend", "9"), ("release", "10"), ("transact", "8")]
+    {
+        for first_id in [HOLD_ID, &uppercase_id] {
+            let key = format!("{action}/{first_id}/hold").replace('-', "");
+            create_hold_with_uuid(&client, &key).await;
+            for hold_id in [first_id, HOLD_ID, &uppercase_id, MIXED_CASE_HOLD_ID] {
+                let result = change_hold(&client, action, &key, hold_id).await;
+                assert!(matches!(result, Ok(true)), "{key}, hold_id {hold_id}: {result:?}");
+            }
+            let result = change_hold(&client, action, &key, &HOLD_ID.replace('6', "7")).await;
+            let is_mismatch = matches!(result, Err(epochkv_client::Error::IdMismatch { .. }));
+            assert!(is_mismatch, "{key}, another UUID: {result:?}");
+            let count = client.get(format!("{key}/leg")).await.unwrap().value.unwrap();
+            assert_eq!(count, expected_count, "{key}");
+        }
+    }
+}
+
+/// An expected failure: the node tries only the given ID, lower case and upper case.
+#[tokio::test]
+#[should_panic(expected = "the retry in lower case")]
+async fn confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case() {
     let cluster = crate::common::start_cluster(1).await;
     let client = crate::common::connect_client(&cluster, None).await;
-    client.put("leg", "10").await.unwrap();
-    client.create_hold("hold", HOLD_ID, [("leg", 1)], Duration::from_secs(600)).await.unwrap();
-    let confirm = |hold_id: String| client.confirm_hold("hold", hold_id).with_request_id("id");
+    create_hold_with_uuid(&client, "hold").await;
     for _ in 0..2 {
-        assert_eq!(confirm(HOLD_ID.into()).await.unwrap().status, WriteStatus::Applied);
+        assert!(change_hold(&client, "confirm", "hold", MIXED_CASE_HOLD_ID).await.unwrap());
     }
-    let result = confirm(HOLD_ID.to_uppercase()).await;
+    let result = change_hold(&client, "confirm", "hold", HOLD_ID).await;
     let is_mismatch = matches!(result, Err(epochkv_client::Error::IdMismatch { .. }));
-    assert!(!is_mismatch, "the retry with the hold's UUID in upper case gets id_mismatch");
-    assert_eq!(result.unwrap().status, WriteStatus::Applied);
+    assert!(!is_mismatch, "the retry in lower case gets id_mismatch");
+    assert!(result.unwrap());
+}
+
+#[tokio::test]
+async fn get_many_reports_a_hold() {
+    let cluster = crate::common::start_cluster(3).await;
+    let client = crate::common::connect_client(&cluster, None).await;
+    create_hold_with_uuid(&client, "hold").await;
+    let hold = client.get("hold").await.unwrap();
+    client.put("copy", hold.value.clone().unwrap()).await.unwrap();
+    for keys in [&["hold"][..], &["copy", "hold", "absent", "hold/leg", "hold"]] {
+        let results = client.get_many(keys.iter().copied()).await.unwrap();
+        for (&key, result) in keys.iter().zip(results) {
+            assert_eq!(result.lifetime.is_hold(), key == "hold", "{key}");
+            let find_unix_ms = |lifetime: epochkv_client::Lifetime| {
+                lifetime.find_deadline().map(|deadline| deadline.unix_ms)
+            };
+            let expected = client.get(key).await.unwrap();
+            assert_eq!(find_unix_ms(result.lifetime), find_unix_ms(expected.lifetime), "{key}");
+            assert_eq!((result.value, result.version), (expected.value, expected.version), "{key}");
+        }
+    }
 }
 
 /// An expected failure: a release also stores its request ID on each counter.

@@ -1,9 +1,13 @@
 //! The requests of cluster version 5 are refused, and never executed in part, until every node is upgraded.
 
+use std::time::Duration;
+
+use epochkv_client::{Client, WriteStatus};
 use epochkv_consensus::NodeId;
 
+use crate::common::connect_client;
 use crate::recording::RecordedCluster;
-use crate::releases::Release;
+use crate::releases::{Release, wait_for_rise};
 
 #[tokio::test]
 async fn transactions_deadlines_and_holds_are_refused_before_the_upgrade_ends() {
@@ -69,4 +73,41 @@ async fn only_a_backup_that_needs_version_5_is_refused_by_version_4() {
     // This restore needs an empty cluster, so it also shows that no refused one has written a key.
     Release::Current.run_line(&target, &(format_line("plain") + " --accept-earlier-version")).await;
     assert_eq!(Release::Current.run_line(&target, "get leg/1").await.trim_end(), "5");
+}
+
+/// The fingerprint of release 0.4.0 has the hold's ID as it was given.
+#[tokio::test]
+async fn confirmation_of_version_5_is_retried_in_any_case_after_the_upgrade() {
+    const HOLD_ID: &str = "6F1C2A9E-3B7D-4C58-9A10-D2E4F6A8B0C1";
+    let cluster = Release::V0_4_0.start_cluster(1, &[]).await;
+    let confirm = async |hold_id: String| {
+        let client = connect_client(&cluster, None).await;
+        client.confirm_hold("hold", hold_id).with_request_id("id").await.unwrap().status
+    };
+    create_hold(&connect_client(&cluster, None).await, HOLD_ID).await;
+    assert_eq!(confirm(HOLD_ID.into()).await, WriteStatus::Applied);
+    cluster.terminate_nodes(&[NodeId(1)]).await.unwrap();
+    Release::Current.start_nodes(&cluster, &[NodeId(1)]).await;
+    wait_for_rise(&cluster, &[NodeId(1)]).await;
+    for hold_id in [HOLD_ID.into(), HOLD_ID.to_lowercase()] {
+        assert_eq!(confirm(hold_id).await, WriteStatus::Applied);
+    }
+}
+
+async fn create_hold(client: &Client, hold_id: &'static str) {
+    client.put("leg", "10").await.unwrap();
+    let result = client.create_hold("hold", hold_id, [("leg", 1)], Duration::from_secs(600)).await;
+    assert_eq!(result.unwrap().status, WriteStatus::Applied);
+}
+
+/// An expected failure: no result of version 5 marks a hold. `get_many_reports_a_hold` is the control.
+#[tokio::test]
+#[should_panic(expected = "get_many reports no hold")]
+async fn get_many_at_version_5_reports_a_hold() {
+    let cluster = Release::V0_4_0.start_cluster(1, &[]).await;
+    let client = connect_client(&cluster, None).await;
+    create_hold(&client, "id").await;
+    assert!(client.get("hold").await.unwrap().lifetime.is_hold());
+    let results = client.get_many(["hold", "leg"]).await.unwrap();
+    assert!(results[0].lifetime.is_hold(), "get_many reports no hold");
 }

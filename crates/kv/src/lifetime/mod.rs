@@ -115,6 +115,17 @@ impl WriteResult {
     pub fn decode_lifetime(&self) -> Option<Lifetime> {
         postcard::from_bytes(self.previous_value.as_deref()?).ok()
     }
+
+    /// Returns whether the key is a hold, if this is the result of a get in a read-only transaction. Since cluster version 6,
+    /// such a result has a `counter` beside its value.
+    pub fn has_hold_marker(&self) -> bool {
+        self.counter.is_some() && self.previous_value.is_some()
+    }
+
+    /// Sets what [`Self::has_hold_marker`] reads.
+    pub fn mark_hold(&mut self) {
+        self.counter = Some(0);
+    }
 }
 
 /// The Unix milliseconds between which a node takes the present time to be.

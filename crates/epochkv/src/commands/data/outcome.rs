@@ -107,6 +107,9 @@ fn create_json_write(result: &WriteResult) -> Value {
 
 fn create_json_operation(key: &[u8], result: &OperationResult) -> Value {
     let mut object = match result.find_exact() {
+        Some(result) if result.has_hold_marker() => {
+            create_json_write(&WriteResult { counter: None, ..result.clone() })
+        }
         Some(result) => create_json_write(result),
         None => json!({"status": result.find_status().map(get_status_name)}),
     };
