@@ -343,6 +343,21 @@ fn retry_with_a_marked_lifetime_gets_the_record_of_version_5() {
     assert_eq!(apply_item(&mut store, LogItem::Part(transaction.create_only_part())), outcome);
 }
 
+/// So no reader of such a record can omit the lifetime and keep the value.
+#[test]
+fn record_of_version_5_is_the_same_for_a_lifetime_and_a_value() {
+    let results = [LifetimeOperation::GetLifetime.into(), Operation::Get].map(|read| {
+        let (value, condition) = (bytes::Bytes::from_static(b"\0"), epochkv_kv::Condition::Always);
+        let put = Operation::Put { value, condition, returns_previous: false };
+        let (transaction, mut store) =
+            (create_transaction("id", [("a", put), ("a", read)]), Store::new(0));
+        apply_item(&mut store, LogItem::Part(transaction.create_only_part()));
+        apply_operation(&mut store, "id", Operation::Resolve)
+    });
+    assert!(results[0].is_part_result());
+    assert_eq!(results[0], results[1]);
+}
+
 /// An expected failure: below cluster version 6, the record of a lifetime equals that of a value with the same bytes.
 #[test]
 #[should_panic(expected = "is_marked false")]
