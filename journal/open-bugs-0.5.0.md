@@ -14,8 +14,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A deadline right after a suspension | `condition_compares_the_true_end_of_a_duration_whose_resumed_origin_has_failed` |
 | A restart after a forward step, below version 6 | **None** |
 | A suspension after a forward step | `suspension_of_the_only_running_node_and_an_equal_backward_step_give_no_wrong_remaining_time` |
-| A resend to a node with a smaller message limit | `smaller_message_limit_does_not_deny_the_effect_of_a_resent_transaction` |
-| `get_many` of a hold | `test_get_many_reports_a_hold` |
+| `get_many` of a hold below version 6 | `get_many_at_version_5_reports_a_hold` |
 | A resolve of a script from below version 6 | `resolve_omits_the_encoded_lifetime_in_a_record_of_version_5` |
 | A backup, cursor or directory from below version 6 | `series_of_version_5_refuses_a_renamed_copy`, `cursor_of_version_5_expires_at_a_return_to_disk_snapshots` |
 | An interrupted restore below version 6 | **None** |
@@ -45,7 +44,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A backup above 70% of the capacity | `further_pause_releases_no_deferred_drain_early` |
 | An overdue hold beside a stalled leg | **None** |
 | Two releases with one ID | `two_holds_on_one_counter_are_released_with_one_request_id` |
-| A retry with the hold's UUID in another case | `confirmation_is_retried_with_the_uuid_of_its_hold_in_another_case` |
+| A retry after a hold's UUID in mixed case | `confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case` |
 | Deadlines while the clocks differ by over 15 s | **None** |
 | **Redis and other clients** | |
 | A mistyped `cluster_name` | `client_connects_beside_an_endpoint_with_a_mistyped_name` |

@@ -85,7 +85,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [Writes ran past their timeout](clients/write-exceeds-timeout.md) | Fixed |
 | C | [`--endpoints "a:1, b:2"` was refused](clients/endpoints-with-spaces.md) | Fixed |
 | C | [`AsyncClient` timed out its own large writes](clients/async-client-has-no-size-limit.md) | Fixed |
-| C | [`get_many` reports a hold as a plain key](clients/get-many-reports-no-hold.md) | Open |
+| C | [`get_many` reports a hold as a plain key](clients/get-many-reports-no-hold.md) | Fixed at cluster version 6 |
 
 ## cluster-identity
 
@@ -350,7 +350,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [The rule for streams let go-redis apply a plain pipeline twice](redis/go-redis-stream-rule-causes-resend.md) | Fixed |
 | A | [With no fault, go-redis applied a long pipeline's writes up to four times](redis/go-redis-resends-long-pipeline.md) | Partly fixed |
 | A | [Withheld replies made go-redis apply a pipeline twice on a healthy cluster](redis/go-redis-withheld-replies-cause-resend.md) | Fixed |
-| A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed for tokens and the rules on request IDs |
+| A | [`EXECABORT` denied an applied transaction after its token had changed](redis/resent-exec-gets-execabort.md) | Fixed |
 | A | [`EXEC` applied half of a transaction that had a time above 2^52 ms](redis/multi-incompatible-command-applies-half.md) | Fixed |
 | A | [`INCRBY` reported a success that had not happened](redis/incrby-false-success.md) | Fixed |
 | A | [`RESOLVE` said `applied` for a script without effect](redis/resolve-confirms-script-without-effect.md) | Fixed |
@@ -585,7 +585,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |
 | B | [While a minority was down, its regions lost over half of their conditional transactions](transactions/key-limit-starves-origins.md) | Fixed after 0.4.0 |
 | C | [A burst of transactions that check one common key took several round trips](transactions/key-limit-delays-common-check.md) | Fixed after 0.4.0 |
-| C | [A retry with the hold's UUID in another case gets `id_mismatch`](transactions/retry-with-other-case-of-hold-id.md) | Open |
+| C | [A retry with the hold's UUID in another case gets `id_mismatch`](transactions/retry-with-other-case-of-hold-id.md) | Fixed unless the first attempt had a mixed case |
 | C | [A sell-out with cancellations delays bookings for seconds if votes travel slowly](transactions/sell-out-with-slow-votes-delays-bookings.md) | Open |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |
 | C | [Conditional transactions on two hot keys may have lost 10 to 20% of their rate](transactions/lower-chain-throughput.md) | Open |
