@@ -555,7 +555,7 @@ A state "at 0.3.0" has not been updated since that release;
 
 | Class | Bug | State |
 |---|---|---|
-| D | [A fault test of transactions had a speed target](tests/speed-targets-in-fault-tests.md) | Fixed |
+| D | [A fault test of transactions has a speed target](tests/speed-targets-in-fault-tests.md) | Open |
 | D | [A test took a forwarded read for a lease read](tests/lease-test-takes-forward-for-lease.md) | Fixed |
 | D | [The audit missed a commit below a majority](tests/audit-misses-a-small-quorum.md) | Fixed |
 | D | [The control of the script for the policy's switches was overloaded itself](tests/control-of-switches-was-overloaded.md) | Fixed |

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use epochkv_bench::{ClusterTarget, Progress, RunOptions, Workload, run_workload};
 use epochkv_consensus::NodeId;
-use epochkv_history_checker::{Event, History, Outcome, TransactionEvent, TransactionStatus};
+use epochkv_history_checker::{Event, History, Outcome};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::sync::Notify;
 
@@ -99,42 +99,11 @@ async fn transactions_and_holds_pass_the_check_under_faults() {
     let run = run_workload(Workload::parse(&text).unwrap(), Arc::new(target), options, &|_| {});
     let run = run.await.unwrap();
     assert!(run.report.is_ok(), "{}", run.report);
+    let [bookings, reads, holds, ..] = &run.report.phases[0].streams[..] else { unreachable!() };
+    assert!((1..bookings.latency.write.count).contains(&bookings.rejected), "{}", run.report);
+    assert!(reads.latency.read.count > 0 && reads.latency.write.count == 0, "{}", run.report);
+    assert!(holds.expiry.is_some() && holds.duplicated > 0, "{}", run.report);
     assert!(run.history.iter_transactions().count() > 2000, "{}", run.report);
-    let is_applied = |event: TransactionEvent| event.status == TransactionStatus::Applied;
-    assert!(run.history.iter_transactions().any(is_applied), "{}", run.report);
-}
-
-/// At least half of the bookings exceed the capacity of any key, and every hold is sent twice. The rates are low, because
-/// the report counts only the answers within 5 s, of which an overloaded cluster gives few.
-const LIGHT_BOOKINGS: &str = r#"
-name = "test"
-keyset = [{ name = "capacity", prefix = "capacity/", count = 500, kind = "counter", initial = 2 }]
-
-[[phase]]
-name = "only"
-duration_s = 3
-stream = [
-    { rate = 25, transaction = [{ keyset = "capacity", operation = "reserve", count = [1, 2], amount = [1, 4] }] },
-    { rate = 15, transaction = [{ keyset = "capacity", operation = "get", count = [2, 4] }] },
-    { rate = 15, retry_fraction = 1, hold = { ttl_s = 1.5, confirm_fraction = 0.2, release_fraction = 0.1, after_s = [0, 2] }, transaction = [
-        { keyset = "capacity", operation = "reserve", count = [1, 2] },
-    ] },
-]
-"#;
-
-#[tokio::test]
-async fn report_counts_rejected_transactions_and_duplicated_holds_under_faults() {
-    let cluster = common::start_cluster(5).await;
-    let target =
-        ClusterTarget::from_cluster_file(&cluster.get_layout().get_cluster_path()).await.unwrap();
-    let options = RunOptions { range_count: Some(4), ..RunOptions::default() };
-    let workload = Workload::parse(&[LIGHT_BOOKINGS, FAULTS].concat()).unwrap();
-    let report = run_workload(workload, Arc::new(target), options, &|_| {}).await.unwrap().report;
-    assert!(report.is_ok(), "{report}");
-    let [bookings, reads, holds] = &report.phases[0].streams[..] else { unreachable!() };
-    assert!((1..bookings.latency.write.count).contains(&bookings.rejected), "{report}");
-    assert!(reads.latency.read.count > 0 && reads.latency.write.count == 0, "{report}");
-    assert!(holds.expiry.is_some() && holds.duplicated > 0, "{report}");
 }
 
 #[tokio::test]

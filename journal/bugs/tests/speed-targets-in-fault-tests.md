@@ -1,4 +1,4 @@
-# A fault test of transactions had a speed target
+# A fault test of transactions has a speed target
 
 Found by a run of CI beside other builds.
 
@@ -7,8 +7,10 @@ Found by a run of CI beside other builds.
 **Cause.** It asserted on the report's counts of rejected and duplicated requests, which have only the answers within 5 s. The workload offers 850 transactions/s on 100 keys.
 With 0.24 cores for five nodes, 20 of 589 bookings had such an answer. Release 0.4.0 fails in the same way with 0.13 cores, and both pass with one CPU.
 
-**Fix.** The test keeps its workload, faults, check and count of transactions, and requires that one was applied. `report_counts_rejected_transactions_and_duplicated_holds_under_faults` has the three assertions on the report, unchanged.
-It has the same faults, and 55 transactions/s whose rejections and duplicates do not depend on throughput. With three to five clusters per CPU, four and five runs of them passed.
+**Attempt.** The test kept its workload, faults, check and count of transactions, and required that one was applied. A second test had the three assertions on the report, unchanged.
+It had the same faults, and 55 transactions/s whose rejections and duplicates do not depend on throughput. With three to five clusters per CPU, four and five runs of them passed.
+
+An independent test judged that pair weaker, because nothing then asserted rejections, expiries or duplicates under the heavy load. So the original test is back, and needs the CPUs that `.ci/run` reserves for it.
 
 Taking those counts from the history failed in four of four such runs: a duplicate is not retried, and few bookings execute.
 
@@ -17,5 +19,5 @@ Taking those counts from the history failed in four of four such runs: a duplica
 ## Record
 
 - Class: D
-- State: Fixed
-- Test: `report_counts_rejected_transactions_and_duplicated_holds_under_faults`
+- State: Open
+- Test: `transactions_and_holds_pass_the_check_under_faults`
