@@ -26,11 +26,11 @@ Each reply must be true or refused, for keys whose clocks have not returned to b
 | 6 | 197,858 | 0 | 6 s |
 | 7 | 1,497,430 | 400 | 50 s |
 
-The failures at seven events that were read have [a suspension that no clock shows](bugs/expiry/suspension-after-step-gives-wrong-time.md). 24 of the 400 are an early timer on one node, within 4 s after two steps and three faults have ended. Whether a majority would confirm those was not checked.
+The failures at seven events that were read have [a suspension that no clock shows](bugs/expiry/suspension-after-step-gives-wrong-time.md). 24 of the 400 were an early timer, and in 15 of those [a majority confirmed it](bugs/expiry/record-of-a-gap-ends-keys-early.md). None does now.
 The check also found [an early confirmation](bugs/expiry/starting-member-confirms-early-expiry.md). All 31 mutants of `crates/node/clock_mutants.toml` are caught; 12 of them survived at first, and got directed tests.
 
 17 of 45,000 fresh seeds of the generated test fail. In 11, a time is low by 1 ms. In the four others that were read, the clocks step in the second in which a lagging machine resumes, and that clock is the median for a moment.
-The earlier time is then up to 1 s too high, or the nodes differ on a key from before a backward step.
+The earlier time is then up to 1 s too high, or the nodes differ on a key from before a backward step. The first [is fixed](bugs/expiry/small-rise-shortens-a-step.md).
 
 ## What failed
 

@@ -153,6 +153,7 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | A | [A burst of deadlines expired a key early](expiry/burst-drops-measurement.md) | Fixed |
 | A | [A correction of the clocks while a node was down gave its keys a wrong time](expiry/clock-correction-during-restart.md) | Fixed |
+| A | [A node that had missed a step applied it to later keys](expiry/missed-step-applied-to-later-keys.md) | Partly fixed |
 | A | [A node that saw a clock step late reported wrong remaining times](expiry/step-seen-late-gives-wrong-time.md) | Fixed |
 | A | [A restart after a forward step of the clocks expired all earlier keys](expiry/restart-drops-unsettled-step.md) | Fixed after 0.4.0 |
 | A | [A restored key expired early after a suspension](expiry/restored-deadline-early.md) | Fixed |
@@ -160,12 +161,15 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A second step of the clocks expired all earlier keys](expiry/second-step-expires-keys.md) | Fixed after 0.4.0 |
 | A | [A starting member confirmed an expiry before it had resumed its logged step](expiry/starting-member-confirms-early-expiry.md) | Fixed |
 | A | [A suspension during an unsettled clock step added its length to remaining times](expiry/suspension-after-step-gives-wrong-time.md) | Partly fixed |
+| A | [After an outage, a suspension added its length to remaining times](expiry/suspension-after-outage-gives-wrong-time.md) | Fixed |
 | A | [After two forward steps, a restarted node reported too long a remaining time](expiry/merged-steps-give-wrong-time.md) | Fixed |
 | A | [An extension after a forward step of the clocks shortened its hold](expiry/unsettled-step-shortens-holds.md) | Fixed after 0.4.0 |
 | A | [An overdue key blocked a rate limiter](expiry/overdue-key-blocks-rate-limiter.md) | Fixed |
 | A | [Deadlines were late after a pause, and `GT` and `LT` replied the opposite](expiry/deadline-late-after-pause.md) | Fixed |
+| A | [One clock just ahead of the old time shortened a step by up to 1 s](expiry/small-rise-shortens-a-step.md) | Fixed |
 | A | [One fast clock in a bare majority set the remaining time](expiry/bare-majority-remaining-time.md) | Fixed after 0.4.0 |
 | A | [One region's clocks decided on deadlines](expiry/wrong-region-sets-deadlines.md) | Fixed |
+| A | [The record of a returning node ended the keys of rebooted peers early](expiry/record-of-a-gap-ends-keys-early.md) | Fixed |
 | A | [Three fast clocks of ten expired keys early](expiry/copyset-clocks-expire-keys-early.md) | Fixed |
 | A | [`GT` and `LT` compared with a deadline that a resumed machine had set early](expiry/condition-compares-early-deadline.md) | Partly fixed |
 | A | [`PTTL` in the transaction that set the deadline was too low by a suspension](expiry/transaction-reads-early-deadline.md) | Fixed for cluster version 6 |

@@ -650,6 +650,7 @@ impl NodeContext {
                     monotonic_us,
                     wall_ms,
                     steps: self.deadline_clock.list_unsettled_steps(now_us),
+                    history: self.deadline_clock.find_step_history(now_us),
                 };
                 self.links.send_time_frame(sender, reading);
             }
@@ -660,6 +661,7 @@ impl NodeContext {
                 monotonic_us,
                 wall_ms,
                 steps,
+                history,
             } => {
                 if prober_boot == self.boot && probed_at_us <= now_us {
                     let time = Time { monotonic_us, wall_ms };
@@ -672,6 +674,7 @@ impl NodeContext {
                     );
                     self.record_peer_time(sender, boot, monotonic_us);
                     self.deadline_clock.record_answer((sender, boot), probed_at_us, time, now_us);
+                    self.deadline_clock.record_step_history(history, &steps, probed_at_us, now_us);
                 }
             }
             kind => self.links.handle_clock_frame(sender, kind, &self.config.info, now_us),

@@ -20,6 +20,8 @@ use crate::clock::earlier_times::{
 };
 use crate::format::{SavedStep, StepOrigin, UnsettledStep};
 
+mod step_history;
+
 const PROBE_INTERVAL_US: u64 = 1_000_000;
 /// The shortest time between two rounds of probes, per source. It bounds the frames that waiting requests cause.
 const MIN_PROBE_INTERVAL_PER_SOURCE_US: u64 = 2_000;
@@ -76,6 +78,9 @@ struct SteadyOffset {
     changed_at_us: Option<u64>,
     /// See [`Estimate::is_agreed`]. Otherwise it can be the offset of one slow clock.
     is_agreed: bool,
+    /// The offset before a recent rise of at most [`MAX_JITTER_MS`], and the monotonic time of that rise. One clock just ahead of
+    /// the old time causes it at the start of a step.
+    recent_rise: Option<(i64, u64)>,
 }
 
 /// The latest backward step of most clocks. A forward step that only reverts it needs no earlier time for older durations.
@@ -142,6 +147,8 @@ pub(crate) struct DeadlineClock {
     steady_offset: Option<SteadyOffset>,
     /// The monotonic times of the latest gap in the readings of a majority. The node gets its steps from the peers.
     last_gap_ms: Option<RangeInclusive<i64>>,
+    /// The monotonic times of [`crate::format::StepHistory::intervals_ms`], since the last pause.
+    observed_intervals_ms: Vec<RangeInclusive<i64>>,
     /// The first time that this boot has got from a majority, and the monotonic time of that. It has seen no earlier step.
     first_time: Option<Time>,
     /// The highest start of a duration before the last step of most clocks.
@@ -246,6 +253,7 @@ impl DeadlineClock {
             self.steady_offset.iter_mut().for_each(|steady| steady.read_at_ms -= added_ms);
             self.earlier_times.limit_reliability(StepOrigin::Suspended);
             self.backward_step = None;
+            self.observed_intervals_ms.clear();
             (self.disturbed_at_us, self.needs_probe) = (now_us, true);
             self.update_estimate(now_us);
         }
@@ -552,6 +560,9 @@ impl DeadlineClock {
                 now_us,
             );
         }
+        if has_majority && self.is_decided && estimate.is_agreed() {
+            self.extend_history(now_us);
+        }
     }
 
     /// Returns the length of a pause that `steady` does not include.
@@ -599,11 +610,12 @@ impl DeadlineClock {
     ) {
         let offset_ms = estimate.passed_offset_ms;
         let read_at_ms = (self.confirmed_since_us / 1000) as i64;
-        let next = SteadyOffset {
+        let mut next = SteadyOffset {
             offset_ms,
             read_at_ms,
             changed_at_us: None,
             is_agreed: estimate.is_agreed(),
+            recent_rise: None,
         };
         let pause_ms = self.steady_offset.and_then(|steady| self.find_pause_since(steady));
         if let Some(step) = &mut self.backward_step {
@@ -632,8 +644,19 @@ impl DeadlineClock {
         if !(is_step || is_drift) {
             return;
         }
+        let recent_rise = (steady.recent_rise).filter(|&(_, risen_at_us)| {
+            !has_pause && now_us < risen_at_us + STEP_DURATION_MS * 1000
+        });
+        if change_ms <= MAX_JITTER_MS {
+            let has_risen = !has_pause && offset_ms > previous_ms.saturating_add(TOLERANCE_MS);
+            next.recent_rise = recent_rise.or(has_risen.then_some((previous_ms, now_us)));
+        }
         let previous = std::mem::replace(steady, next);
         if is_step {
+            let previous_ms = match recent_rise {
+                Some((lower_ms, _)) if offset_ms > previous_ms => previous_ms.min(lower_ms),
+                _ => previous_ms,
+            };
             let origin = if gap_ms > 0 { StepOrigin::Interrupted } else { StepOrigin::Observed };
             self.record_step(
                 previous_ms,
@@ -649,6 +672,7 @@ impl DeadlineClock {
         {
             self.earlier_times.limit_reliability(StepOrigin::Suspended);
             self.last_gap_ms = Some(i64::MIN..=(now_us / 1000) as i64);
+            self.observed_intervals_ms.clear();
             self.backward_step = None;
         }
     }

@@ -5,7 +5,7 @@
 //! ends early. A record from after a gap in the readings is first narrowed to the earliest known step within that gap.
 //! Otherwise a record never changes that of another step, except at [`MAX_EARLIER_TIME_COUNT`].
 
-use crate::format::StepOrigin;
+use crate::format::{StepOrigin, UnsettledStep};
 
 /// The clocks have jumped if their offset from the monotonic clock changes by more than this.
 pub(super) const MAX_DRIFT_MS: i64 = 15_000;
@@ -98,12 +98,15 @@ impl EarlierTime {
             && other.last_start_ms >= self.stepped_at_ms.saturating_sub(self.gap_ms)
     }
 
-    /// Returns the earliest of `records` in this one's gap, or else this one. An estimate replaces no better offset.
+    /// Returns the earliest of `records` in this one's gap, or else this one. An estimate replaces no better offset,
+    /// unless it is lower by a step: the gap can contain a backward step, and the durations since then need the lower one.
     fn narrow_gap(self, records: &[Self]) -> Self {
         let contained = records.iter().filter(|record| self.contains_step(record));
         match contained.min_by_key(|record| (record.gap_ms, record.last_start_ms)) {
             Some(first)
-                if first.is_estimated() && self.origin.is_more_reliable_than(first.origin) =>
+                if first.is_estimated()
+                    && self.origin.is_more_reliable_than(first.origin)
+                    && self.offset_ms <= first.offset_ms.saturating_add(MAX_DRIFT_MS) =>
             {
                 Self { offset_ms: self.offset_ms, origin: self.origin, ..*first }
             }
@@ -112,11 +115,28 @@ impl EarlierTime {
     }
 
     fn has_same_step(&self, other: &Self) -> bool {
-        self.stepped_at_ms.abs_diff(other.stepped_at_ms) <= STEP_DURATION_MS
+        self.has_step_time(other.stepped_at_ms)
+    }
+
+    fn has_step_time(&self, stepped_at_ms: u64) -> bool {
+        self.stepped_at_ms.abs_diff(stepped_at_ms) <= STEP_DURATION_MS
     }
 
     fn overrules_record(&self, other: &Self) -> bool {
         self.has_same_step(other) && self.origin.is_more_reliable_than(other.origin)
+    }
+
+    /// Only a node that has seen an earlier backward step knows the starts from before it.
+    fn include_starts(&mut self, other: &Self) {
+        self.first_start_ms = self.first_start_ms.min(other.first_start_ms);
+        self.last_start_ms = self.last_start_ms.max(other.last_start_ms);
+    }
+
+    /// Keeps the starts of an overruled record of the same step. Its origin rates only its offset.
+    fn include_exact_starts(&mut self, overruled: &Self) {
+        if overruled.gap_ms == 0 && self.has_same_step(overruled) {
+            self.include_starts(overruled);
+        }
     }
 
     /// Returns a time that ends no duration earlier than this one or `other` does.
@@ -147,6 +167,25 @@ impl EarlierTimes {
         self.0.retain(|time| now_us < time.settled_at_us);
     }
 
+    pub fn has_step(&self, stepped_at_ms: u64) -> bool {
+        self.0.iter().any(|time| time.has_step_time(stepped_at_ms))
+    }
+
+    /// Removes each record of a gap that a peer's `steps` lack, if `is_observed` holds for the monotonic time of the gap's start.
+    pub fn remove_gap_records(
+        &mut self,
+        steps: &[UnsettledStep],
+        is_observed: impl Fn(i64) -> bool,
+    ) {
+        // The monotonic time of an uncertain record can be too late.
+        self.0.retain(|time| {
+            time.gap_ms == 0
+                || time.is_uncertain()
+                || !is_observed(time.get_monotonic_ms().saturating_sub_unsigned(time.gap_ms))
+                || steps.iter().any(|step| time.has_step_time(step.stepped_at_ms))
+        });
+    }
+
     /// Lets records that are more reliable than `origin` replace the known ones. Those remain valid as lower bounds.
     pub fn limit_reliability(&mut self, origin: StepOrigin) {
         self.0.iter_mut().for_each(|time| time.origin = time.origin.max(origin));
@@ -172,12 +211,16 @@ impl EarlierTimes {
         if !narrowed.is_empty() {
             self.merge_records(narrowed, is_always_missed);
         }
-        records.retain(|record| !self.0.iter().any(|known| known.overrules_record(record)));
+        records.retain(|record| {
+            let overruling = self.0.iter_mut().find(|known| known.overrules_record(record));
+            overruling.map(|known| known.include_exact_starts(record)).is_none()
+        });
         let is_overruled =
             |known: &mut EarlierTime| records.iter().any(|record| record.overrules_record(known));
         let overruled_times = Vec::from_iter(self.0.extract_if(.., is_overruled));
         for mut record in records {
             let replaced = overruled_times.iter().find(|time| time.has_same_step(&record));
+            overruled_times.iter().for_each(|time| record.include_exact_starts(time));
             // A peer's record is low by its delivery time, which must not add up over a rolling restart.
             if let Some(time) = replaced
                 && (0..=MAX_ROUND_TRIP_MS)
@@ -190,11 +233,7 @@ impl EarlierTimes {
                     && known.offset_ms.abs_diff(record.offset_ms) <= MAX_DRIFT_MS as u64
             });
             match duplicate {
-                // Only a node that has seen an earlier backward step knows the starts from before it.
-                Some(known) => {
-                    known.first_start_ms = known.first_start_ms.min(record.first_start_ms);
-                    known.last_start_ms = known.last_start_ms.max(record.last_start_ms);
-                }
+                Some(known) => known.include_starts(&record),
                 None if replaced.is_some() || is_missed(&record) => self.add_time(record),
                 None => {}
             }

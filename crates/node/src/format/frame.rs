@@ -115,7 +115,17 @@ pub(crate) enum FrameKind {
         monotonic_us: u64,
         wall_ms: u64,
         steps: Vec<UnsettledStep>,
+        history: Option<StepHistory>,
     },
+}
+
+/// Shows which steps the sender's [`UnsettledStep`]s include.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct StepHistory {
+    /// The intervals without a gap in the readings, oldest first and relative to the sending. The last one has not ended.
+    pub intervals_ms: Vec<std::ops::RangeInclusive<i64>>,
+    /// The present Unix time, without a change of the clocks that the sender has not yet classified as a step or a drift.
+    pub steady_ms: u64,
 }
 
 /// A forward step of most clocks, which the sender has seen.

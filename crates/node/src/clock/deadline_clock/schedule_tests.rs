@@ -5,11 +5,14 @@ use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
+use crate::format::StepHistory;
 
 mod exhaustive;
 
 const UNIX_MS: u64 = 1_800_000_000_000;
 const TTL_MS: u64 = 1_000_000;
+/// Several intervals between two events exceed it.
+const SHORT_SETTLING_MS: u64 = 25_000;
 const NODE_COUNT: usize = 5;
 const MAX_FORWARD_STEP_COUNT: usize = 7;
 
@@ -28,6 +31,7 @@ struct Answer {
     probed_at_us: u64,
     time: Time,
     steps: Vec<UnsettledStep>,
+    history: Option<StepHistory>,
 }
 
 #[derive(Clone, Default)]
@@ -56,6 +60,8 @@ struct TestKey {
     error_ms: u64,
     /// Whether its start is later than every earlier time, and the clocks have not returned to below `error_ms` since.
     keeps_true_time: bool,
+    /// The time from which a drift or a settled step has changed its end, so that no check applies.
+    checked_until_ms: u64,
 }
 
 #[derive(Clone)]
@@ -67,6 +73,7 @@ struct Schedule {
     error_ms: u64,
     /// The highest wall time before the last step.
     max_wall_ms: u64,
+    settling_ms: u64,
     events: Vec<String>,
 }
 
@@ -80,6 +87,7 @@ impl Schedule {
             now_ms: 0,
             error_ms,
             max_wall_ms: 0,
+            settling_ms: 600_000,
             events: Vec::new(),
         };
         (0..node_count).for_each(|index| schedule.start_node(index, false));
@@ -123,7 +131,7 @@ impl Schedule {
             supports_probes: true,
             min_quorum_size: node_count / 2 + 1,
             round_trip_us: 0,
-            settling_ms: 600_000,
+            settling_ms: self.settling_ms,
         };
         clock.record_own_time(time);
         clock.set_sources(sources, time.monotonic_us);
@@ -138,12 +146,13 @@ impl Schedule {
     }
 
     fn create_answer(&self, sender: usize, receiver: usize) -> Option<Answer> {
-        let time = self.get_time(sender);
+        let (time, clock) = (self.get_time(sender), self.find_reachable_clock(sender)?);
         Some(Answer {
             sender: (NodeId(sender as _), BootId((self.nodes[sender].started_at_ms + 1) as _)),
             probed_at_us: self.get_time(receiver).monotonic_us,
             time,
-            steps: self.find_reachable_clock(sender)?.list_unsettled_steps(time.monotonic_us),
+            steps: clock.list_unsettled_steps(time.monotonic_us),
+            history: clock.find_step_history(time.monotonic_us),
         })
     }
 
@@ -161,6 +170,7 @@ impl Schedule {
         );
         clock.record_heartbeat(answer.sender.0, answer.sender.1, answer.time.monotonic_us, now_us);
         clock.record_answer(answer.sender, answer.probed_at_us, answer.time, now_us);
+        clock.record_step_history(answer.history, &answer.steps, answer.probed_at_us, now_us);
     }
 
     /// Starts or ends an interruption of one node, and keeps a majority reachable.
@@ -193,6 +203,22 @@ impl Schedule {
         }
     }
 
+    /// Isolates every node for longer than a gap in the readings.
+    fn run_outage(&mut self) {
+        self.events.push(format!("{} ms: outage", self.now_ms));
+        let indices = Vec::from_iter(
+            (0..self.nodes.len()).filter(|&index| self.find_reachable_clock(index).is_some()),
+        );
+        for &index in &indices {
+            self.nodes[index].interruption = Some(Interruption::Isolation);
+        }
+        (0..7).for_each(|_| self.run_round());
+        for index in indices {
+            let node = &mut self.nodes[index];
+            (node.interruption, node.resumed_at_ms) = (None, self.now_ms);
+        }
+    }
+
     fn count_reachable_nodes(&self) -> usize {
         (0..self.nodes.len()).filter_map(|index| self.find_reachable_clock(index)).count()
     }
@@ -200,6 +226,7 @@ impl Schedule {
     /// Runs one second. A new process misses some answers, so any peer can be its first.
     fn run_round(&mut self) {
         self.now_ms += 1000;
+        self.keys.retain(|key| self.now_ms < key.checked_until_ms);
         for node in &mut self.nodes {
             if node.interruption == Some(Interruption::Suspension) {
                 node.suspended_ms += 1000;
@@ -227,6 +254,14 @@ impl Schedule {
     fn set_error(&mut self, error_ms: u64) {
         self.events.push(format!("{} ms: error {error_ms} ms", self.now_ms));
         self.max_wall_ms = self.max_wall_ms.max(self.get_wall_ms());
+        let checked_until_ms = match error_ms.abs_diff(self.error_ms) {
+            0 => u64::MAX,
+            change_ms if change_ms <= MAX_DRIFT_MS as u64 => self.now_ms,
+            _ => self.now_ms + self.settling_ms,
+        };
+        for key in &mut self.keys {
+            key.checked_until_ms = key.checked_until_ms.min(checked_until_ms);
+        }
         self.error_ms = error_ms;
         self.keys.iter_mut().for_each(|key| key.keeps_true_time &= error_ms >= key.error_ms);
     }
@@ -250,6 +285,7 @@ impl Schedule {
             deadline: Deadline { unix_ms: start_ms + TTL_MS, ttl_ms: TTL_MS },
             error_ms: self.error_ms,
             keeps_true_time: start_ms > self.max_wall_ms + 2 * STEP_DURATION_MS,
+            checked_until_ms: u64::MAX,
         });
     }
 
@@ -275,11 +311,12 @@ impl Schedule {
                 let confirming = iter_clocks().filter(|(_, clock, now_us)| {
                     clock.find_step_delay_ms(deadline, *now_us) == Some(0)
                 });
+                let confirming_count = confirming.count();
                 let TestNode { started_at_ms, resumed_at_ms, .. } = self.nodes[index];
                 assert!(
                     self.now_ms <= started_at_ms.max(resumed_at_ms) + 4_000
-                        && confirming.count() <= self.nodes.len() / 2,
-                    "the timer of node {index} is early at {} ms: {:#?}",
+                        && confirming_count <= self.nodes.len() / 2,
+                    "the timer of node {index} is early at {} ms, and {confirming_count} nodes confirm it: {:#?}",
                     self.now_ms,
                     self.events
                 );
@@ -331,10 +368,40 @@ fn remaining_times_are_true_after_restarts_of_peers_during_a_suspension() {
     [764, 1266, 2132, 10619, 17248].into_iter().for_each(|seed| run_schedule(seed, true));
 }
 
+/// A machine resumes 35 s behind as the clocks step by 36 s, and its clock is the median for a moment.
+#[test]
+fn clock_just_ahead_of_the_old_time_does_not_shorten_a_step() {
+    run_schedule(30930, true);
+}
+
 /// The clocks start ahead, so a forward step can revert a backward one.
 #[test]
 fn remaining_times_are_true_after_generated_reverts_of_backward_steps() {
     (0..500).for_each(|seed| run_schedule_from(seed, seed % 2 == 0, 54_000));
+}
+
+/// The clocks only advance, by steps and by drifts, and a node can return after a step has settled.
+#[test]
+fn remaining_times_are_true_after_generated_drifts_outages_and_settled_steps() {
+    (0..500).for_each(run_settling_schedule);
+}
+
+fn run_settling_schedule(seed: u64) {
+    let mut schedule =
+        Schedule { settling_ms: SHORT_SETTLING_MS, ..Schedule::new(seed, NODE_COUNT, 0) };
+    for _ in 0..20 {
+        (0..schedule.random.random_range(8..14)).for_each(|_| schedule.run_round());
+        schedule.create_key();
+        schedule.check_keys(seed);
+        schedule.check_timers();
+        match schedule.random.random_range(0..7) {
+            0 => schedule.set_error(schedule.error_ms + 20_000),
+            1 | 2 => schedule.set_error(schedule.error_ms + 10_000),
+            3 => schedule.run_outage(),
+            4 => schedule.toggle_node(),
+            _ => schedule.toggle_interruption(),
+        }
+    }
 }
 
 fn run_schedule(seed: u64, has_interruptions: bool) {

@@ -1,4 +1,5 @@
 use super::*;
+use crate::format::StepHistory;
 
 const UNIX_MS: u64 = 1_800_000_000_000;
 const DEADLINE: Deadline = Deadline { unix_ms: UNIX_MS + 300_000, ttl_ms: 300_000 };
@@ -170,6 +171,25 @@ fn readings_from_before_a_pause_end_no_duration_early() {
     assert!(clock.record_heartbeat(NodeId(1), BootId(1), time.monotonic_us, 2_000_000));
     clock.record_answer((NodeId(1), BootId(1)), 2_000_000, time, 2_000_000);
     assert_eq!(clock.find_passed_ms_for(DEADLINE, 2_000_000), None);
+}
+
+/// The gap lasts from 10 s to 40 s, and the clocks step by 20 s in it.
+#[test]
+fn history_removes_a_missed_step_only_if_it_includes_the_gap_start_and_the_step() {
+    for (intervals_ms, error_ms, step_count) in [
+        (vec![-39_000..=0], 20_000, 0),
+        (vec![-39_000..=-31_000, -20_000..=0], 20_000, 0),
+        (vec![-39_000..=0], 0, 1),
+        (vec![-20_000..=0], 20_000, 1),
+        (vec![-39_000..=-38_000, -20_000..=0], 20_000, 1),
+    ] {
+        let mut clock = DeadlineClock::default();
+        read_clocks(&mut clock, 10_000, &[0; 3]);
+        read_clocks(&mut clock, 40_000, &[20_000; 3]);
+        let history = StepHistory { intervals_ms, steady_ms: UNIX_MS + 40_000 + error_ms };
+        clock.record_step_history(Some(history.clone()), &[], 40_000_000, 40_000_000);
+        assert_eq!(clock.list_steps().len(), step_count, "{history:?}");
+    }
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Runs every short sequence of steps, restarts, reboots and interruptions on three clocks, any of which can fail. The
 //! order of the answers within a second is pseudorandom.
 
-use self::Event::{Interrupt, Resume, SetError, Start, Stop, StopAll, SuspendIsolated};
+use self::Event::{
+    Interrupt, Outage, Resume, SetError, Start, Stop, StopAll, SuspendIsolated, Wait,
+};
 use super::Interruption::{Isolation, Suspension};
 use super::*;
 
@@ -16,6 +18,10 @@ enum Event {
     SetError(u64),
     Stop(usize),
     StopAll,
+    /// See [`Schedule::run_outage`].
+    Outage,
+    /// Only runs the rounds, in which a step can settle.
+    Wait,
     /// Starts every stopped node.
     Start {
         is_reboot: bool,
@@ -102,6 +108,8 @@ impl State {
                 schedule.nodes[index].clock = None;
                 self.faulty_count = self.faulty_count.max(index + 1);
             }
+            Outage => schedule.run_outage(),
+            Wait => {}
             StopAll => {
                 schedule.nodes.iter_mut().for_each(|node| node.clock = None);
                 self.faulty_count = ALL_NODES.len();
@@ -157,25 +165,119 @@ impl State {
         }
     }
 
-    /// Runs each sequence of `event_count` further events, and returns their count.
-    fn explore_events(&self, event_count: usize) -> usize {
+    /// Lists drifts, forward steps, outages and the interruptions of node 0, which can last until a step has settled.
+    fn list_settling_events(&self) -> Vec<Event> {
+        let error_ms = self.schedule.error_ms;
+        let mut events =
+            vec![SetError(error_ms + 10_000), SetError(error_ms + 20_000), Outage, Wait];
+        events.extend(self.list_events().into_iter().filter(|event| {
+            matches!(event, Interrupt(0, _) | Resume { .. } | Stop(0) | Start { .. })
+        }));
+        events
+    }
+
+    /// Runs each sequence of `event_count` further events from `list_events`, and returns their count.
+    fn explore_events(&self, event_count: usize, list_events: fn(&Self) -> Vec<Event>) -> usize {
         if event_count == 0 {
             return 1;
         }
-        let run_event = |event| self.clone().run_event(event).explore_events(event_count - 1);
-        self.list_events().into_iter().map(run_event).sum()
+        let run_event =
+            |event| self.clone().run_event(event).explore_events(event_count - 1, list_events);
+        list_events(self).into_iter().map(run_event).sum()
     }
 }
 
 #[test]
 fn no_short_schedule_ends_a_duration_early_or_reports_a_wrong_remaining_time() {
     for error_ms in [ERRORS_MS[0], ERRORS_MS[1]] {
-        let schedule_count = State::new(error_ms).explore_events(MAX_EVENT_COUNT);
+        let schedule_count =
+            State::new(error_ms).explore_events(MAX_EVENT_COUNT, State::list_events);
         assert!(
             schedule_count > 10_000,
             "only {schedule_count} schedules start at error_ms {error_ms}"
         );
     }
+}
+
+fn create_settling_state() -> State {
+    let mut state = State::new(0);
+    state.schedule.settling_ms = SHORT_SETTLING_MS;
+    state
+}
+
+#[test]
+fn no_short_schedule_with_drifts_outages_and_settled_steps_reports_a_wrong_remaining_time() {
+    let schedule_count =
+        create_settling_state().explore_events(MAX_EVENT_COUNT, State::list_settling_events);
+    assert!(schedule_count > 5_000, "only {schedule_count} schedules");
+}
+
+/// Node 0 misses a step, and returns after that has settled and `events` have followed.
+fn return_after_settled_step(events: &[Event]) {
+    let resume = Resume { index: 0, has_wall_lag: false };
+    let all_events = [&[Interrupt(0, Isolation), SetError(20_000), Wait, Wait], events, &[resume]];
+    all_events.concat().into_iter().fold(create_settling_state(), State::run_event);
+}
+
+#[test]
+fn missed_step_changes_no_later_key_after_an_outage_or_a_restart() {
+    let restart = Start { is_reboot: false };
+    for events in
+        [&[][..], &[Outage], &[Stop(1), restart], &[Stop(1), Stop(2), restart, Wait, Wait]]
+    {
+        return_after_settled_step(events);
+    }
+}
+
+/// Node 0 misses two drifts, which it takes for one step. Node 1 has an interruption of `kind` meanwhile, and node 2 restarts.
+fn return_after_faults_of_both_peers(kind: Interruption) {
+    let resume = |index| Resume { index, has_wall_lag: false };
+    run_events(&[
+        Interrupt(0, Isolation),
+        SetError(10_000),
+        SetError(20_000),
+        Interrupt(1, kind),
+        resume(1),
+        Stop(2),
+        Start { is_reboot: false },
+        resume(0),
+    ]);
+}
+
+#[test]
+fn missed_step_changes_no_later_key_after_an_isolation_and_a_restart_of_the_peers() {
+    return_after_faults_of_both_peers(Isolation);
+}
+
+/// A known issue: no peer's history includes the start of the gap.
+#[test]
+#[should_panic(expected = "node 0 reports Some(969999), expected 949999")]
+fn missed_step_changes_no_later_key_after_a_suspension_and_a_restart_of_the_peers() {
+    return_after_faults_of_both_peers(Suspension);
+}
+
+/// Node 0 misses a backward and a longer forward step, which only the logs of its rebooted peers have.
+#[test]
+fn record_of_a_gap_ends_no_duration_of_rebooted_peers_early() {
+    for kind in [Isolation, Suspension] {
+        let events = [
+            Interrupt(0, kind),
+            SetError(0),
+            SetError(40_000),
+            Stop(1),
+            Stop(2),
+            Start { is_reboot: true },
+            Resume { index: 0, has_wall_lag: false },
+        ];
+        events.into_iter().fold(State::new(20_000), State::run_event);
+    }
+}
+
+#[test]
+fn suspension_after_an_outage_changes_no_remaining_time() {
+    let [restart, resume] = [Start { is_reboot: false }, Resume { index: 0, has_wall_lag: true }];
+    let events = [SetError(40_000), Outage, Interrupt(0, Suspension), resume, Stop(1), restart];
+    run_events(&events);
 }
 
 fn run_events(events: &[Event]) {
