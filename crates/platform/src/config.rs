@@ -19,6 +19,10 @@ const MAX_NAME_SIZE: usize = 255;
 /// The longest interval, in milliseconds. A deadline in microseconds then fits in 64 bits.
 const MAX_INTERVAL_MS: u64 = 1 << 52;
 
+/// The least memory limit for the default settings. The terms of the memory bound that do not shrink with the limit take
+/// this much: ten buffer budgets and two ranges, of 64 MiB each.
+const MIN_MEMORY_LIMIT_BYTES: u64 = 768 << 20;
+
 /// A configuration that cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -311,11 +315,17 @@ impl ServerConfig {
         Ok(config)
     }
 
-    /// Parses and checks `text`. `settings.max_data_bytes` defaults to half of the memory.
+    /// Parses and checks `text`. `settings.max_data_bytes` defaults to half of the memory, and is required below 768 MiB of memory.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
+        Self::parse_with_memory_limit(text, machine::read_memory_limit())
+    }
+
+    fn parse_with_memory_limit(text: &str, memory_limit_bytes: u64) -> Result<Self, ConfigError> {
         let (mut config, table): (Self, toml::Table) = (parse_toml(text)?, parse_toml(text)?);
         if table.get("settings").and_then(|settings| settings.get("max_data_bytes")).is_none() {
-            config.settings.max_data_bytes = machine::get_default_data_limit();
+            check_default_data_limit(memory_limit_bytes)?;
+            config.settings.max_data_bytes =
+                machine::compute_default_data_limit(memory_limit_bytes);
         }
         config.check_names()?;
         config.check_addresses()?;
@@ -548,15 +558,29 @@ fn check_field(
     if condition { Ok(()) } else { Err(ConfigError::Invalid { field, reason: format_reason() }) }
 }
 
+/// Checks that the default settings keep a node within `memory_limit_bytes`.
+fn check_default_data_limit(memory_limit_bytes: u64) -> Result<(), ConfigError> {
+    check_field(memory_limit_bytes >= MIN_MEMORY_LIMIT_BYTES, "settings.max_data_bytes", || {
+        format!(
+            "has no default, because the control group or machine limits the memory to {} MiB, \
+             and the default settings need at least {} MiB. Raise that limit, or see \
+             \"Minimum memory\" in docs/operate/memory.md",
+            memory_limit_bytes >> 20,
+            MIN_MEMORY_LIMIT_BYTES >> 20
+        )
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     const EXAMPLE: &str = include_str!("../../../deploy/node.toml");
 
+    const REQUIRED_FIELDS: &str = "cluster_name = 'a'\nid = 1\nregion = 'r'\ndata_directory = 'd'";
+
     fn parse_with(lines: &str) -> Result<ServerConfig, ConfigError> {
-        let required = "cluster_name = 'a'\nid = 1\nregion = 'r'\ndata_directory = 'd'";
-        ServerConfig::parse(&format!("{required}\n{lines}"))
+        ServerConfig::parse(&format!("{REQUIRED_FIELDS}\n{lines}"))
     }
 
     #[test]
@@ -600,6 +624,30 @@ mod tests {
         let get_limit = |lines| parse_with(lines).unwrap().settings.max_data_bytes;
         assert_eq!(get_limit(""), machine::get_default_data_limit());
         assert_eq!(get_limit("settings.max_data_bytes = 5"), 5);
+    }
+
+    #[test]
+    fn default_data_limit_needs_the_minimum_memory() {
+        let get_data_limit = |lines, memory_limit_bytes| {
+            let text = format!("{REQUIRED_FIELDS}\n{lines}");
+            ServerConfig::parse_with_memory_limit(&text, memory_limit_bytes)
+                .map(|config| config.settings.max_data_bytes)
+        };
+        let error = get_data_limit("", 512 << 20).unwrap_err().to_string();
+        for expected in ["settings.max_data_bytes", "to 512 MiB", "at least 768 MiB"] {
+            assert!(error.contains(expected), "{error}");
+        }
+        assert!(get_data_limit("", (768 << 20) - 1).is_err());
+        assert_eq!(get_data_limit("", 768 << 20).unwrap(), 384 << 20);
+        assert_eq!(get_data_limit("settings.max_data_bytes = 5", 512 << 20).unwrap(), 5);
+    }
+
+    #[test]
+    fn minimum_memory_covers_the_fixed_terms_of_the_bound() {
+        let config = ServerConfig::parse_with_memory_limit(REQUIRED_FIELDS, MIN_MEMORY_LIMIT_BYTES);
+        let settings = config.unwrap().settings;
+        let buffer_budget_bytes = settings.get_buffer_budget_bytes() as u64;
+        assert!(10 * buffer_budget_bytes + 2 * settings.max_range_bytes <= MIN_MEMORY_LIMIT_BYTES);
     }
 
     /// In the example, `#name = value` shows a default and `# text` is a comment.

@@ -14,7 +14,12 @@ const SHARED_MEMORY_PATH: &str = "/dev/shm";
 /// Returns half of the memory that the process may use. The other half is for copy-on-write
 /// snapshots, state transfers, buffers and the page cache.
 pub fn get_default_data_limit() -> u64 {
-    read_memory_limit() / 2
+    compute_default_data_limit(read_memory_limit())
+}
+
+/// Returns what [`get_default_data_limit`] is under `memory_limit_bytes`.
+pub(crate) fn compute_default_data_limit(memory_limit_bytes: u64) -> u64 {
+    memory_limit_bytes / 2
 }
 
 /// Returns the memory that the process may use: the limit of its control group, or the machine's memory.
