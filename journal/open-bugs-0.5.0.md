@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 103 rows, 88 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 104 rows, 89 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -31,6 +31,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | Transactions above the capacity | `rush_of_twelve_keys_on_several_proposers_is_answered_or_refused_promptly`, `failures_end_with_a_rush_of_twelve_keys` |
 | A node with half of its CPU time | `node_with_half_of_the_cpu_time_that_it_needs_fails_few_bookings_of_other_origins`, `node_that_suddenly_loses_most_of_its_cpu_time_fails_no_booking` |
 | A failure without spare CPU time | **None** |
+| A region's loss near a hot key's capacity | `hot_leg_near_its_capacity_fails_no_request_after_the_loss_of_the_central_region` |
 | A failure during an overload | **None** |
 | A mass expiry without spare CPU time | `mass_expiry_returns_its_units_promptly_at_nine_tenths_of_the_capacity` |
 | A backlog after a stall | `bookings_wait_for_a_majority_that_is_cut_off_briefly` |

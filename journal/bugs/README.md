@@ -141,6 +141,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Snapshots needed more disk space than necessary, and errors restarted a checkpoint](disk-and-memory/snapshots-without-disk-space.md) | Partly fixed at 0.3.0 |
 | B | [Splits kept a second copy of all data on disk](disk-and-memory/splits-exhaust-disk.md) | Fixed |
 | B | [The log grew without bound while a snapshot could not be written](disk-and-memory/log-grows-while-snapshots-fail.md) | Fixed after 0.4.0 |
+| B | [Under a memory limit of 512 MiB, the kernel killed nodes with default settings](disk-and-memory/small-memory-limit-kills-nodes.md) | Fixed after 0.4.0 |
 | B | [With many ranges and almost no free space, a member that missed no write does not catch up, or exits](disk-and-memory/empty-deltas-on-full-disk.md) | Partly fixed after 0.4.0 |
 | C | [A bulk load makes a healthy cluster refuse reads of several keys](disk-and-memory/bulk-load-refuses-multi-key-reads.md) | Fixed |
 | C | [A full node refused the default add on an existing counter](disk-and-memory/full-node-refuses-counter-adds.md) | Fixed |
@@ -584,6 +585,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [One stalled transaction blocked most active keys of a healthy range](transactions/stall-spreads-to-unrelated-keys.md) | Fixed after 0.4.0 |
 | B | [Small transactions that read a new large value bypassed every memory limit](transactions/undrained-value-bypasses-memory-limits.md) | Fixed after 0.4.0 |
 | B | [Sold-out counters with cancellations collapsed at half of the capacity](transactions/sold-out-cancellations-collapse.md) | Fixed after 0.4.0 |
+| B | [The loss of a region under peak bookings fails requests in every region](transactions/region-loss-near-a-hot-legs-capacity.md) | Open |
 | B | [The resolve of a transaction ignored the limit on result values](transactions/resolve-exceeds-result-limit.md) | Fixed after 0.4.0 |
 | B | [The retry of a pipeline with large stored results never executed on a busy key](transactions/pipeline-retry-exceeds-max-reservation.md) | Fixed after 0.4.0 |
 | B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |

@@ -39,6 +39,7 @@ mod transaction_chains;
 mod transaction_origin;
 mod transaction_overload;
 mod transaction_recovery;
+mod transaction_region_loss;
 mod transaction_routing;
 mod transaction_rules;
 mod transaction_slow_nodes;
