@@ -474,7 +474,11 @@ pub(super) fn pause_machine(stop_ms: u64) -> Script {
 
 /// Like [`pause_machine`]. Node 5 is killed after it has sent its writes, and before it can correct their deadlines.
 pub(super) fn pause_machine_and_kill_node(stop_ms: u64) -> Script {
-    [pause_machine(stop_ms), inject_fault(RESUME_MS + 50, &[5], NodeFault::Kill, 300)].concat()
+    [pause_machine(stop_ms), kill_resumed_node()].concat()
+}
+
+fn kill_resumed_node() -> Script {
+    inject_fault(RESUME_MS + 50, &[5], NodeFault::Kill, 300)
 }
 
 #[test]
@@ -513,6 +517,7 @@ fn uncorrected_deadline_outlasts_the_restart_of_its_origin_and_copies() {
             poll_key("lock", put_ms + 22_000..put_ms + 27_000),
         ];
         let report = run_script(PinnedProtocol::Dependency, &script);
+        assert_eq!(report.load_counters.get_count("deadline_corrected"), 0);
         assert_change_time(&report, None, put_ms + 24_000..put_ms + 26_000);
     }
 }
@@ -526,7 +531,9 @@ fn short_stop_of_both_clocks_shortens_no_deadline_that_its_origin_cannot_correct
         send_expiring_put(put_ms, Expiry::from_ttl_ms(10_000)),
         poll_key("lock", put_ms + 8_000..put_ms + 13_000),
     ];
-    assert_change_time(&run_script(LEADER, &script), None, put_ms + 10_000..put_ms + 12_000);
+    let report = run_script(LEADER, &script);
+    assert_eq!(report.load_counters.get_count("deadline_corrected"), 0);
+    assert_change_time(&report, None, put_ms + 10_000..put_ms + 12_000);
 }
 
 #[test]
@@ -650,15 +657,15 @@ fn stop_of_both_clocks_shortens_no_hold_although_a_majority_restarts_at_once() {
 /// If the origin is killed, no correction follows these stops. Only the log then has the measurements, and further writes truncate it.
 #[test]
 fn short_stop_of_both_clocks_shortens_no_deadline_through_a_checkpoint_and_a_restart() {
-    let variants = PAUSE_VARIANTS.map(|create_pause| (create_pause, true));
-    let uncorrected: (fn(u64) -> Script, bool) = (pause_machine_and_kill_node, false);
-    for (create_pause, can_correct) in variants.into_iter().chain([uncorrected]) {
+    let variants = PAUSE_VARIANTS.map(|create_pause| [(create_pause, true), (create_pause, false)]);
+    for (create_pause, can_correct) in variants.concat() {
         for stop_ms in [400, 450] {
             let put_ms = RESUME_MS + 1;
             let fillers =
                 (1..=12).flat_map(|index| send_put(put_ms + 1_000 * index, 2, "filler", 100_000));
             let script = [
                 create_pause(stop_ms),
+                if can_correct { Script::new() } else { kill_resumed_node() },
                 send_expiring_put(put_ms, Expiry::from_ttl_ms(20_000)),
                 fillers.collect(),
                 inject_fault(put_ms + 14_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 300),
