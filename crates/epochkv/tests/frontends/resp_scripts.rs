@@ -107,3 +107,30 @@ async fn request_id_works_with_eval_after_noscript_from_a_restarted_or_other_nod
         assert_eq!(execute_until_answered(&mut client, "GET a"), "2");
     }
 }
+
+/// An expected failure: a transaction has no step that runs a script.
+#[test]
+#[should_panic(expected = "the script is refused in MULTI")]
+fn script_runs_inside_multi() {
+    let node = TestNode::start("");
+    let mut client = node.connect_resp();
+    client.assert_replies(&[("EVAL return(1) 0", ":1"), ("MULTI", "+OK")]);
+    let reply = client.execute_inline("EVAL return(1) 0");
+    assert_eq!(reply, "+QUEUED", "the script is refused in MULTI");
+    client.assert_replies(&[("EXEC", "*1 :1")]);
+}
+
+/// An expected failure: the sandbox has only the standard libraries of Lua.
+#[test]
+#[should_panic(expected = "the library is missing")]
+fn script_uses_the_libraries_of_redis() {
+    let node = TestNode::start("");
+    let mut client = node.connect_resp();
+    client.assert_replies(&[("EVAL return(math.max(1,3)) 0", ":3")]);
+    for expression in
+        ["cjson.decode('3')", "cmsgpack.unpack('\\3')", "struct.size('bbb')", "bit.bor(1,2)"]
+    {
+        let reply = client.execute(&["EVAL", &format!("return({expression})"), "0"]);
+        assert_eq!(reply, ":3", "the library is missing: {expression}");
+    }
+}

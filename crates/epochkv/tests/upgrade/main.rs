@@ -18,5 +18,6 @@ mod rolling;
 mod rolling_bookings;
 mod salvages;
 mod stored_data;
+mod version_5_backups;
 
 use epochkv_test_support::{self as common, scenario};

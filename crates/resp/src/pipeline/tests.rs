@@ -416,6 +416,23 @@ fn unknown_transaction_is_resolved_on_its_keys_unless_it_is_retried() {
     }
 }
 
+/// An expected failure: only a single write has a guard, which keeps its ID usable. The previous test is the control.
+#[test]
+#[should_panic(expected = "the ID is cancelled")]
+fn read_after_an_unknown_transaction_under_once_keeps_its_id_usable() {
+    let mut pipeline = create_pipeline("once-mset:a,b");
+    take_tags(&mut pipeline);
+    deliver_response(&mut pipeline, 0, Response::Unknown);
+    push_commands(&mut pipeline, "get:a");
+    let requests = take_requests(&mut pipeline);
+    assert!(!requests.is_empty());
+    for (_, request) in requests {
+        let is_cancellation = matches!(&request, Request::Write(command)
+            if command.request_id == "id" && command.operation == Operation::Resolve);
+        assert!(!is_cancellation, "the ID is cancelled: {request:?}");
+    }
+}
+
 #[test]
 fn many_unknown_transactions_under_once_are_not_cancelled_before_their_retries() {
     let commands: String =

@@ -7,7 +7,7 @@ use epochkv_kv::{
     Command, Condition, Expiry, ExpiryCondition, HoldAction, Lifetime, LifetimeOperation,
     OperationResult, Transaction, TransactionOperation, WriteStatus,
 };
-use epochkv_node::{CopyRequest, Request, Response};
+use epochkv_node::{ClusterVersion, CopyRequest, Request, Response};
 use epochkv_simulator::{Action, NodeFault, RunReport, Scenario, TransactionKind};
 
 use super::expiry::*;
@@ -208,6 +208,38 @@ fn duration_keeps_its_time_through_a_forward_step_and_a_restart_of_all_nodes() {
         ];
         assert_change_time(&run_script(LEADER, &script), None, 45_000..45_900);
     }
+}
+
+/// All clocks step by `step_ms`, and then all nodes restart, at cluster version 5.
+fn assert_end_after_restart_at_version_5(step_ms: i64) {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(25_000)),
+        set_wall_offsets(10_000, 1..=5, step_ms),
+        inject_fault(14_000, &[1, 2, 3, 4, 5], NodeFault::Kill, 300),
+        poll_key("lock", 12_000..13_000),
+        poll_key("lock", 24_000..32_000),
+    ];
+    let scenario = create_leg_scenario(LEADER, &script);
+    let report = run_passing_scenario(Scenario {
+        is_upgrade: true,
+        genesis_version: ClusterVersion::V5,
+        upgrade_start_us: scenario.duration_us,
+        ..scenario
+    });
+    assert_change_time(&report, None, 30_000..31_500);
+}
+
+/// The control of the next test.
+#[test]
+fn duration_at_version_5_keeps_its_time_through_a_restart() {
+    assert_end_after_restart_at_version_5(0);
+}
+
+/// An expected failure: no record and no message of version 5 has the step.
+#[test]
+#[should_panic(expected = "the change is outside")]
+fn duration_at_version_5_keeps_its_time_through_a_forward_step_and_a_restart() {
+    assert_end_after_restart_at_version_5(3_600_000);
 }
 
 #[test]
@@ -624,4 +656,40 @@ fn fast_clock_in_a_bare_majority_refuses_a_deadline() {
         poll_key("lock", 19_000..19_100),
     ];
     run_script(LEADER, &script);
+}
+
+/// The clock of node 3 is wrong by `offset_ms`, and nodes 1 and 2 have been down for 10 s when the write arrives.
+fn assert_bare_majority_sets_a_deadline(offset_ms: i64) {
+    let mut script = [
+        set_wall_offsets(START_MS, [3], offset_ms),
+        inject_fault(CREATION_MS, &[1, 2], NodeFault::Kill, 16_000),
+        inject_fault(CREATION_MS, &[3, 4, 5], NodeFault::Kill, 500),
+        send_expiring_put(15_000, Expiry::from_ttl_ms(3_000)),
+        // All faults end with the script.
+        create_script(20_000, Action::RecordEpoch),
+    ];
+    for (_, action) in script.iter_mut().flatten() {
+        // The client of `Send` would retry until the other nodes have returned.
+        if let Action::Send(node, request) = action {
+            *action = Action::SendMeasured(*node, request.clone());
+        }
+    }
+    let report = run_script(LEADER, &script);
+    let response = report.scripted_responses.last().expect("the script has requests");
+    let is_applied =
+        matches!(response, Some(Response::Write(result)) if result.status == WriteStatus::Applied);
+    assert!(is_applied, "the deadline is refused: {response:?}");
+}
+
+/// The control of the next test.
+#[test]
+fn bare_majority_sets_a_deadline_beside_a_clock_that_is_10_s_behind() {
+    assert_bare_majority_sets_a_deadline(-10_000);
+}
+
+/// An expected failure: every majority includes the slow clock, so the passed time is over 15 s behind the present one.
+#[test]
+#[should_panic(expected = "the deadline is refused")]
+fn bare_majority_sets_a_deadline_beside_a_clock_that_is_20_s_behind() {
+    assert_bare_majority_sets_a_deadline(-20_000);
 }

@@ -192,3 +192,32 @@ fn send_write_to_key(time_ms: u64, node: u32, key: &str) -> Script {
     let request = epochkv_node::Request::Write(epochkv_kv::Command { key, request_id, operation });
     create_script(time_ms, Action::Send(NodeId(node), request))
 }
+
+/// All nodes stop at each time around a switch, and the leader loses its snapshot. With `has_write`, a write reaches
+/// the leader just before that.
+fn assert_salvage_is_complete_around_a_switch(has_write: bool) {
+    for stop_ms in (5_000..5_500).step_by(20) {
+        let script = [
+            send_put(START_MS, 1, "filler", 200_000),
+            send_put(3_000, 1, "filler", 200_000),
+            send_command(5_000, 1, ConfigCommand::Verify),
+            if has_write { send_write_to_key(stop_ms - 5, 1, "key-00") } else { Script::new() },
+            inject_fault(stop_ms, &[1, 2, 3, 4, 5], NodeFault::Kill, 500),
+            create_script(stop_ms, Action::DamageFile(NodeId(1), FileChange::Remove("1.snapshot"))),
+            salvage_nodes(stop_ms, &[1, 2, 3, 4, 5]),
+        ];
+        let mut scenario = create_idle_scenario(pin_leader_to_node_1(), &script);
+        scenario.settings.max_log_bytes = 100_000;
+        let counters = assert_passes(scenario);
+        assert_eq!(counters.get_count("sim_file_changed"), 1);
+        let incomplete_count = counters.get_count("sim_salvage_incomplete");
+        assert_eq!(incomplete_count, 0, "the salvage is incomplete: stop_ms {stop_ms}");
+    }
+}
+
+#[test]
+fn salvage_is_complete_beside_a_damaged_directory_at_every_step_of_a_switch() {
+    for has_write in [false, true] {
+        assert_salvage_is_complete_around_a_switch(has_write);
+    }
+}

@@ -353,3 +353,50 @@ fn bookings_on_common_keys_do_not_starve_in_dependency_order() {
     };
     assert_all_have_results(&run_passing_scenario(scenario.with_delmora_regions(2)), &bookings);
 }
+
+/// Runs `faults` beside bookings at `load_percent` of [`CAPACITY_PER_S`], and returns the report and the bookings.
+fn run_faults_under_load(load_percent: u64, faults: Script, seed: u64) -> (RunReport, Script) {
+    let bookings = [
+        send_bookings(LOAD_START_MS..4_000, CAPACITY_PER_S / 2),
+        send_bookings(4_000..9_000, CAPACITY_PER_S * load_percent / 100),
+    ]
+    .concat();
+    (run_passing_scenario(Scenario { seed, ..create_outage_scenario(&bookings, faults) }), bookings)
+}
+
+/// The control of the next test.
+#[test]
+fn bookings_at_the_capacity_succeed_without_a_failure() {
+    let (report, bookings) = run_faults_under_load(100, Script::new(), 0);
+    assert_all_have_results(&report, &bookings);
+}
+
+/// An expected failure: the remaining nodes cannot serve the backlog of the recovery in time. Node 5 is no origin.
+#[test]
+#[should_panic(expected = "bookings have failed")]
+fn bookings_at_the_capacity_succeed_although_a_node_is_killed() {
+    for seed in 0..16 {
+        let kill = inject_fault(6_000, &[5], NodeFault::Kill, 8_000);
+        let (report, bookings) = run_faults_under_load(100, kill, seed);
+        assert_all_have_results(&report, &bookings);
+    }
+}
+
+fn assert_isolated_origin_stalls_no_key(load_percent: u64, seed: u64) {
+    let isolation = inject_fault(6_000, &[3], NodeFault::Isolation, 8_000);
+    let (report, _) = run_faults_under_load(load_percent, isolation, seed);
+    assert_eq!(report.load_counters.get_count("key_stalled"), 0, "keys count as stalled");
+}
+
+/// The control of the next test.
+#[test]
+fn isolated_origin_stalls_no_key_under_a_light_load() {
+    assert_isolated_origin_stalls_no_key(25, 0);
+}
+
+/// An expected failure: the overload delays the settlement of that origin's attempts.
+#[test]
+#[should_panic(expected = "keys count as stalled")]
+fn isolated_origin_stalls_no_key_during_an_overload() {
+    (0..8).for_each(|seed| assert_isolated_origin_stalls_no_key(200, seed));
+}

@@ -3,11 +3,11 @@
 use epochkv_consensus::{KeyInterval, NodeId, PinnedProtocol, RangeId};
 use epochkv_control::ConfigCommand;
 use epochkv_kv::{
-    Batch, BatchStep, Command, Condition, Operation, Scan, Transaction, TransactionOperation,
-    TransactionStatus, WriteStatus,
+    Batch, BatchStep, Command, Condition, HoldAction, HoldLeg, HoldRequest, Operation, Scan,
+    Transaction, TransactionOperation, TransactionStatus, WriteStatus,
 };
 use epochkv_node::{CopyRequest, NodeStatus, Refusal, Request, Response};
-use epochkv_simulator::{Action, Counters, NodeFault, Scenario, run_scenario};
+use epochkv_simulator::{Action, Counters, NodeFault, Scenario, TransactionKind, run_scenario};
 
 use super::scripts::*;
 use super::transaction_origin::{create_transaction, find_max_latency_ms};
@@ -484,4 +484,43 @@ fn inquiries_about_many_overdue_votes_are_limited() {
     // Without a limit, each of three replicas asks about all 10,000 votes at least seven times.
     let inquiry_count = counters.get_count("inquiry_sent");
     assert!((10_000..120_000).contains(&inquiry_count), "inquiry_count {inquiry_count}");
+}
+
+/// A hold of 3 s has a leg in each range. Requires that `LEG` has its unit again 5 s after the deadline.
+fn assert_overdue_hold_returns_the_unit_of_an_available_leg(is_other_range_paused: bool) {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let node = cluster.leg_nodes[0];
+    let legs = [LEG, RECORD].map(|key| HoldLeg { key: key.into(), amount: 1 }).into();
+    let action = HoldAction::Create { legs, ttl_ms: 3_000 };
+    let hold = HoldRequest { key: "a-hold".into(), request_id: "hold".into(), action };
+    let paused_nodes = if is_other_range_paused { &cluster.record_nodes[..] } else { &[] };
+    let capacity = write_key(RECORD, "capacity", create_addition(10));
+    let read = Action::SendMeasured(NodeId(node), Request::Get(LEG.into()));
+    let scenario = cluster.create_scenario(&[
+        check_response(BOOKING_MS - 1_000, node, capacity, has_counter::<10>),
+        create_script(BOOKING_MS, Action::SendOnce(NodeId(node), Request::Hold(hold.into(), None))),
+        check_response(BOOKING_MS + 1_500, node, Request::Get(LEG.into()), has_value::<9>),
+        inject_fault(BOOKING_MS + 2_500, paused_nodes, NodeFault::Pause, 9_000),
+        create_script(BOOKING_MS + 8_000, read),
+        check_response(BOOKING_MS + 18_000, node, Request::Get(LEG.into()), has_value::<10>),
+    ]);
+    let report =
+        run_passing_scenario(Scenario { transactions: vec![TransactionKind::Hold], ..scenario });
+    let mut calls = report.scripted_requests.iter().zip(&report.scripted_responses);
+    let (_, response) = (calls.find(|(request, _)| request.time_us / 1000 == BOOKING_MS + 8_000))
+        .expect("the script has the read");
+    assert!(response.as_ref().is_some_and(has_value::<10>), "the unit stays taken: {response:?}");
+}
+
+/// The control of the next test.
+#[test]
+fn overdue_hold_returns_its_units_in_two_ranges() {
+    assert_overdue_hold_returns_the_unit_of_an_available_leg(false);
+}
+
+/// An expected failure: one transaction returns the units of all legs.
+#[test]
+#[should_panic(expected = "the unit stays taken")]
+fn overdue_hold_returns_the_unit_of_an_available_leg_beside_a_stalled_one() {
+    assert_overdue_hold_returns_the_unit_of_an_available_leg(true);
 }
