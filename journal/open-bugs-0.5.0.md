@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 104 rows, 89 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 104 rows, 98 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -12,52 +12,52 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | An upload of go-redis over 3 s during a stall | `stalled_pipeline_of_go_redis_with_an_upload_of_4_s_is_read_within_5_s` |
 | An upload of go-redis with fast commits during a stall | `upload_of_go_redis_with_fast_commits_is_answered_within_5_s` |
 | A deadline right after a suspension | `condition_compares_the_true_end_of_a_duration_whose_resumed_origin_has_failed` |
-| A restart after a forward step, below version 6 | **None** |
+| A restart after a forward step, below version 6 | `duration_at_version_5_keeps_its_time_through_a_forward_step_and_a_restart` |
 | A suspension after a forward step | `suspension_of_the_only_running_node_and_an_equal_backward_step_give_no_wrong_remaining_time` |
 | `get_many` of a hold below version 6 | `get_many_at_version_5_reports_a_hold` |
 | A resolve of a script from below version 6 | `resolve_omits_the_encoded_lifetime_in_a_record_of_version_5` |
 | A backup, cursor or directory from below version 6 | `series_of_version_5_refuses_a_renamed_copy`, `cursor_of_version_5_expires_at_a_return_to_disk_snapshots` |
-| An interrupted restore below version 6 | **None** |
+| An interrupted restore below version 6 | `unfinished_restore_into_version_5_gives_no_backup` |
 | Partial transactions in a salvage | `default_salvage_of_different_moments_has_whole_transactions`, `rollback_finds_a_whole_state_after_a_checkpoint` |
 | An aborted transaction in a salvage of different moments | `salvage_of_different_moments_applies_no_aborted_transaction` |
 | **Transactions, holds and expiry** | |
 | A copy within 3 s of a restart | `restart_extends_no_duration_in_immediate_copies` |
 | A reverted backward step | `duration_from_before_an_exceeded_backward_step_ends_on_time` |
 | A forward step right after a write, and its revert | `long_duration_from_just_before_a_reverted_step_ends_on_time_after_a_restart` |
-| An isolation during a write and a forward step | **None** |
+| An isolation during a write and a forward step | **None**. In 24 simulated schedules the key ended on time. One of five members was isolated for 3, 8 or 18 s, from between 1 s before and 0.6 s after the write, and paused for 0 or 3 s afterwards. The clocks stepped by 60 s, and the other four restarted in turn. |
 | A backward correction | `duration_from_before_a_backward_step_ends_on_time` |
 | The first deadline with few nodes | `first_deadline_needs_only_a_majority_of_its_range` |
 | A failure near the end of a recovery | `member_that_fails_just_before_a_closing_costs_no_second_recovery` |
 | Transactions above the capacity | `rush_of_twelve_keys_on_several_proposers_is_answered_or_refused_promptly`, `failures_end_with_a_rush_of_twelve_keys` |
 | A node with half of its CPU time | `node_with_half_of_the_cpu_time_that_it_needs_fails_few_bookings_of_other_origins`, `node_that_suddenly_loses_most_of_its_cpu_time_fails_no_booking` |
-| A failure without spare CPU time | **None** |
+| A failure without spare CPU time | `bookings_at_the_capacity_succeed_although_a_node_is_killed` |
 | A region's loss near a hot key's capacity | `hot_leg_near_its_capacity_fails_no_request_after_the_loss_of_the_central_region` |
-| A failure during an overload | **None** |
+| A failure during an overload | `isolated_origin_stalls_no_key_during_an_overload` |
 | A mass expiry without spare CPU time | `mass_expiry_returns_its_units_promptly_at_nine_tenths_of_the_capacity` |
 | A backlog after a stall | `bookings_wait_for_a_majority_that_is_cut_off_briefly` |
 | A split by load under overload | `bookings_of_twelve_keys_keep_the_goodput_while_their_range_splits_by_load` |
 | A sell-out with slow votes | `alignment_of_cancellations_ends_the_backlog_within_a_second_if_votes_travel_slowly` |
 | Crossed conditions through different origins | `burst_of_conditions_that_cross_only_between_origins_keeps_its_keys_available` |
 | Conditional transactions on two hot keys | **None**. [The simulator does not show it](bugs/transactions/lower-chain-throughput.md). |
-| 1,000 saturated nodes | **None** |
+| 1,000 saturated nodes | **None**. It needs a cluster of that size, and no smaller test was tried. |
 | A small `max_range_backlog` | `small_max_range_backlog_admits_as_many_keys_in_transactions` |
 | A small `max_pending_bytes` | `small_max_pending_bytes_admits_as_many_large_values_in_transactions` |
 | A backup above 70% of the capacity | `further_pause_releases_no_deferred_drain_early` |
-| An overdue hold beside a stalled leg | **None** |
+| An overdue hold beside a stalled leg | `overdue_hold_returns_the_unit_of_an_available_leg_beside_a_stalled_one` |
 | Two releases with one ID | `two_holds_on_one_counter_are_released_with_one_request_id` |
 | A retry after a hold's UUID in mixed case | `confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case` |
-| Deadlines while the clocks differ by over 15 s | **None** |
+| Deadlines while the clocks differ by over 15 s | `bare_majority_sets_a_deadline_beside_a_clock_that_is_20_s_behind` |
 | **Redis and other clients** | |
 | A mistyped `cluster_name` | `client_connects_beside_an_endpoint_with_a_mistyped_name` |
-| Scripts of several regions on one key | **None** |
-| A script in `MULTI`, or a missing library | **None** |
+| Scripts of several regions on one key | **None**. It is a rate, which `scripts/benchmark_redis_scripts.py` measures, and no smaller test was tried. |
+| A script in `MULTI`, or a missing library | `script_runs_inside_multi`, `script_uses_the_libraries_of_redis` |
 | grpcio with `ipv4:A,B` | `test_list_of_addresses_needs_no_default_authority` |
 | Python with few file descriptors | `test_first_call_with_one_free_descriptor_does_not_abort`. It is not strict, because gRPC does not abort in every run. |
 | Slow uploads and scans on several nodes | `tools/slow_upload_times_out.py`, `tools/slow_scan_times_out.py` |
-| Many commands with 190,000 ranges | **None** |
+| Many commands with 190,000 ranges | **None**. It needs that many ranges, and no smaller test was tried. |
 | `UNKNOWN` beside an exhausted replica | `key_is_readable_after_an_unknown_write_while_a_replica_is_exhausted` |
 | Concurrent transactions on one connection | `concurrent_transactions_of_one_connection_share_a_round_trip` |
-| A command after an unknown transaction | **None** |
+| A command after an unknown transaction | `read_after_an_unknown_transaction_under_once_keeps_its_id_usable`. It shows the connection's resolve of the ID. |
 | go-redis's `FullDuplex` | `full_duplex_stream_of_go_redis_gets_no_refusal` |
 | A client that looks like go-redis | `busy_connection_that_looks_like_go_redis_gets_no_refusal` |
 | A failed `WATCH` of redis-py 4 | `failed_watch_of_redis_py_4_does_not_guard_the_next_transaction` |
@@ -77,7 +77,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A restore into a cluster that was down | `removed_id_is_expired_after_the_restore_of_a_salvage_into_a_target_that_was_down` |
 | A killed backup | `pause_of_a_killed_backup_delays_no_watch_event_by_over_8_s` |
 | A backup of very many ranges | `long_round_delays_no_watch_event_until_its_end`, `pause_outlasts_a_long_round` |
-| A backup with an unreachable node, below version 6 | **None** |
+| A backup with an unreachable node, below version 6 | `pause_at_version_5_reaches_the_coordinator_through_another_replica`. It shows the missing pause, not the 16 rounds. |
 | A restore on a link that slows | `restore_finishes_although_each_record_needs_longer_than_its_timeout` |
 | **Load and network** | |
 | A return without spare CPU time | `writes_succeed_two_seconds_after_a_majority_returns_without_spare_cpu_time`, `stress/overload_after_majority_returns.py` |
@@ -115,7 +115,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | **Misleading reports** | |
 | A removal after an initialization under fast clocks | `removal_selects_an_id_without_a_first_use_while_the_horizon_is_a_year_ahead` |
 | A salvage of some directories, or of a damaged snapshot | `salvage_is_complete_without_the_first_chunk_of_a_snapshot` |
-| A damaged directory with a later epoch | **None** |
+| A damaged directory with a later epoch | **None**. In 250 simulated schedules every salvage was complete. All five nodes stopped at 25 times around a switch, with and without writes just before, and the leader's directory had one of five kinds of damage. `salvage_is_complete_beside_a_damaged_directory_at_every_step_of_a_switch` keeps 50 of them. |
 | An old node joins during the rise | `tools/add_old_node_during_rise.py` |
 | Repeated imports | `repeated_load_splits_only_ranges_that_far_exceed_a_part` |
 | A future ID beside a fast clock | `future_id_is_refused_after_a_start_beside_a_fast_clock` |

@@ -180,8 +180,10 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A restart extended a duration in later copies](expiry/restart-extends-copied-duration.md) | Partly fixed |
 | B | [A restarted node refused deadlines without the configuration log](expiry/restarted-node-refuses-deadlines.md) | Fixed |
 | B | [After a brief backward step of the clocks, earlier locks outlive their TTL](expiry/reverted-backward-step-delays-expiry.md) | Partly fixed |
+| B | [An overdue hold keeps all its units while one leg has no majority](expiry/overdue-hold-waits-for-every-leg.md) | Open |
 | B | [Keys from just before a forward step expired late by that step](expiry/step-after-write-expires-late.md) | Partly fixed |
 | B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
+| B | [One wrong clock in a bare majority refuses new deadlines](expiry/wrong-clock-in-bare-majority-refuses-deadlines.md) | Open |
 | C | [A mass expiry failed bookings, and the expiries of a rush fell behind](expiry/hold-expiries-fail-bookings-or-lag.md) | Partly fixed after 0.4.0 |
 | C | [Single expiries disabled the pacing of a later mass expiry](expiry/single-expiries-disable-pacing.md) | Fixed after 0.4.0 |
 
@@ -283,6 +285,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [A node without any pending request refused requests as overloaded](overload/answered-requests-count-as-load.md) | Fixed |
 | C | [A split by load under an overload of wide transactions halves their goodput](overload/split-under-overload-lowers-goodput.md) | Open |
 | C | [Slow uploads keep other clients' large writes refused](overload/slow-uploads-starve-writes.md) | Open at 0.3.0 |
+| C | [The failure of a node near or above the capacity fails bookings and stalls keys](overload/node-failure-near-the-capacity.md) | Open |
 | C | [The goodput falls for some seconds when the load rises just above the capacity](overload/goodput-dips-above-capacity.md) | Open |
 | C | [The inquiries' backoff lets keys count as stalled](overload/inquiry-backoff-stalls-keys.md) | Fixed after 0.4.0 |
 
@@ -370,8 +373,10 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [The guard refused a third of go-redis's full-duplex commands](redis/go-redis-full-duplex-refused.md) | Open |
 | B | [The outcome of a script with many conflicts could never be learned](redis/script-chain-outlasts-timeout.md) | Fixed |
 | B | [Transactions with a common key take one round trip each on one connection](redis/common-key-serializes-transactions.md) | Open |
+| C | [A command after an unknown transaction cancels its ID](redis/command-cancels-unknown-transaction.md) | Open |
 | C | [A connection with many unknown transactions cancelled their IDs](redis/client-ids-cancelled-in-background.md) | Fixed |
 | C | [A failed `WATCH` aborts the next, unrelated transaction on a pooled connection](redis/failed-watch-aborts-later-transaction.md) | Partly fixed |
+| C | [A script is refused in `MULTI`, or if it uses a library of Redis](redis/scripts-in-multi-and-libraries.md) | Open |
 | C | [A script's limit of written values counted other scripts](redis/script-limit-counts-its-round.md) | Fixed |
 | C | [A script's own error `UNAVAILABLE` failed the connection's later commands](redis/script-error-fails-later-commands.md) | Fixed |
 | C | [A stopping node left commands unanswered at a command limit of 1](redis/stop-at-command-limit-1.md) | Fixed |

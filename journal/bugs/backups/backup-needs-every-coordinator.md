@@ -26,4 +26,4 @@ A test of a whole backup passed without the fix, because without delays a round 
 
 - Class: B
 - State: Fixed
-- Test: `any_replica_pauses_the_coordinator_and_extends_its_pause`
+- Test: `any_replica_pauses_the_coordinator_and_extends_its_pause`; `pause_at_version_5_reaches_the_coordinator_through_another_replica` is the expected failure below cluster version 6

@@ -16,4 +16,4 @@ A mark through a restored deadline, which version 5 has, was rejected: its nodes
 
 - Class: A
 - State: Fixed
-- Test: `cli::histories::restore_without_deadlines_is_reported_and_gives_no_backup_until_it_has_finished`, `cli::histories::backup_that_spans_a_restore_fails`, `upgrade::histories::restore_into_version_5_is_refused_before_any_write_unless_it_is_accepted`
+- Test: `cli::histories::restore_without_deadlines_is_reported_and_gives_no_backup_until_it_has_finished`, `cli::histories::backup_that_spans_a_restore_fails`, `upgrade::histories::restore_into_version_5_is_refused_before_any_write_unless_it_is_accepted`; `unfinished_restore_into_version_5_gives_no_backup` is the expected failure below cluster version 6

@@ -15,5 +15,5 @@ A step that no node has seen before it stopped looks like elapsed time.
 
 - Class: A
 - State: Fixed after 0.4.0
-- Test: `duration_keeps_its_time_through_a_forward_step_and_a_rolling_restart`, `duration_keeps_its_time_through_a_forward_step_and_a_restart_of_all_nodes`
+- Test: `duration_keeps_its_time_through_a_forward_step_and_a_rolling_restart`, `duration_keeps_its_time_through_a_forward_step_and_a_restart_of_all_nodes`; `duration_at_version_5_keeps_its_time_through_a_forward_step_and_a_restart` is the expected failure below cluster version 6
 - Cost of the fix: One byte in each answer to a probe, and one record per step.
