@@ -60,7 +60,8 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [A child's new Python client crashed its parent, and an inherited scan hung](clients/python-fork-crashes-parent.md) | Fixed |
 | B | [A large directory locked out the Rust client and the command line](clients/directory-too-large.md) | Partly fixed at 0.3.0 |
 | B | [A new Python client never passed a silent region](clients/python-silent-region.md) | Fixed |
-| B | [A scan of several nodes times out on a slow link](clients/slow-scan-of-several-nodes-times-out.md) | Open |
+| B | [A scan of several nodes times out on a slow link](clients/slow-scan-of-several-nodes-times-out.md) | Partly fixed |
+| B | [A slow download failed the health check, and its hedges made it time out](clients/slow-download-fails-health-check.md) | Fixed |
 | B | [Failover failed behind a tunnel or load balancer, and for a malformed address](clients/failover-behind-proxies.md) | Fixed |
 | B | [No Rust client could connect behind two silent regions](clients/connect-behind-silent-regions.md) | Fixed |
 | B | [SIGTERM failed the calls of generated gRPC clients](clients/grpc-graceful-stop.md) | Fixed |

@@ -31,6 +31,10 @@ impl SocketMonitor {
         InspectReader::new(socket, move |_| *self.lock_read_time() = Instant::now())
     }
 
+    pub(crate) fn get_read_time(&self) -> Instant {
+        *self.lock_read_time()
+    }
+
     /// Returns the error message once the node has sent nothing in the time for a ping and its answer.
     pub(crate) async fn wait_for_timeout(&self) -> String {
         'silence: loop {

@@ -8,6 +8,9 @@ At 1 MB/s it succeeds, but takes 45 s instead of 16, and downloads 44.6 MB.
 **Cause.** Only a complete page restarts the timeouts. Nine connections receive their pages concurrently, so the first would complete after 18 s.
 A frame of 64 KiB then also takes longer than `hedge_delay`, so the client suspects the nodes, and hedges the pages.
 
+**Partial fix.** With three replicas, the pages start on three connections, and only [false failures of the health check](slow-download-fails-health-check.md) hedged them to all nine.
+Since that fix, this case takes 32.1 s at 500 kB/s and 16.1 s at 1 MB/s, and downloads 16.0 MB. With one replica the pages start on nine connections, and the scan still fails, so the test now has one.
+
 **Options.** None was built.
 
 | Option | Cost |
@@ -18,5 +21,5 @@ A frame of 64 KiB then also takes longer than `hedge_delay`, so the client suspe
 ## Record
 
 - Class: B
-- State: Open
+- State: Partly fixed
 - Test: `tests/known_issues/tools/slow_scan_times_out.py`, an expected failure

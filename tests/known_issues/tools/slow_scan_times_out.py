@@ -1,6 +1,6 @@
 """A `scan` of 16 ranges on nine nodes times out on a link of 4 Mbit/s, although one page needs only 2 s of its 10 s.
 
---control has one node.
+With one replica, the pages come from all nine nodes. --control has one node.
 """
 
 from harness import IS_CONTROL, run_test
@@ -11,7 +11,7 @@ NODE_COUNT = 1 if IS_CONTROL else 9
 
 
 def test_scan(directory: str) -> bool:
-    cluster = ProxiedCluster(directory, node_count=NODE_COUNT, replica_count=min(NODE_COUNT, 3), region_count=1)
+    cluster = ProxiedCluster(directory, node_count=NODE_COUNT, replica_count=1, region_count=1)
     endpoints = cluster.start_proxies(handle_response=create_rate_limiter(BYTES_PER_S))
     cluster.initialize_cluster()
     keys = [f"key-{index:02}" for index in range(RANGE_COUNT)]

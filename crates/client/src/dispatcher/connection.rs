@@ -380,7 +380,7 @@ impl StreamTask {
         tokio::select! {
             biased;
             result = self.receive_responses(responses, &monitor) => result,
-            () = self.report_failures(connection, open_duration, &monitor) => Ok(()),
+            () = self.report_failures(connection, open_duration, &monitor, &socket_monitor) => Ok(()),
             message = socket_monitor.wait_for_timeout() => {
                 Err(Error::unknown(format!("{} {message}", self.address)))
             }
@@ -413,11 +413,11 @@ impl StreamTask {
         connection: Connection,
         open_duration: Duration,
         monitor: &SilenceMonitor,
+        socket_monitor: &SocketMonitor,
     ) {
         loop {
-            monitor
-                .wait_for_failure(open_duration, || check_connectivity(connection.clone()))
-                .await;
+            let check_node = || check_connectivity(connection.clone());
+            monitor.wait_for_failure(open_duration, socket_monitor, check_node).await;
             if self.events.send(Event::CheckFailed(self.index)).await.is_err() {
                 return;
             }

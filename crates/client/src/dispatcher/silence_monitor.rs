@@ -17,11 +17,13 @@ use tonic_health::pb::{
     HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
 };
 
-use crate::{proto::CONNECTIVITY_SERVICE_NAME, transport::Connection};
+use crate::{
+    proto::CONNECTIVITY_SERVICE_NAME, socket_monitor::SocketMonitor, transport::Connection,
+};
 
 /// The shortest silence that starts a check is the hedge delay divided by this.
 const MIN_SILENCES_PER_HEDGE_DELAY: u32 = 16;
-/// A check times out after the hedge delay divided by this, plus the time that the stream took to open.
+/// A check times out after no input for the hedge delay divided by this, plus the time that the stream took to open.
 const CHECK_TIMEOUTS_PER_HEDGE_DELAY: u32 = 8;
 /// A lower hedge delay does not shorten those two, since scheduling alone delays an answer by tens of milliseconds.
 const MIN_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -85,13 +87,15 @@ impl SilenceMonitor {
     pub(super) async fn wait_for_failure<F: Future<Output = bool>>(
         &self,
         open_duration: Duration,
+        socket_monitor: &SocketMonitor,
         check_node: impl Fn() -> F,
     ) {
         let check_timeout = self.hedge_delay / CHECK_TIMEOUTS_PER_HEDGE_DELAY + open_duration;
         loop {
             let since = self.wait_for_silence().await;
             while self.is_silent_since(since) && since.elapsed() < self.hedge_delay {
-                if !run_check(check_node(), check_timeout).await && self.is_silent_since(since) {
+                let can_serve = run_check(check_node(), check_timeout, socket_monitor).await;
+                if !can_serve && self.is_silent_since(since) {
                     return;
                 }
                 sleep(since.elapsed() / CHECK_INTERVALS_PER_SILENCE).await;
@@ -148,13 +152,22 @@ impl SilenceMonitor {
     }
 }
 
-/// Returns the result of `check`, or false after `check_timeout`.
-async fn run_check(check: impl Future<Output = bool>, check_timeout: Duration) -> bool {
-    let mut check = pin!(check);
-    for _ in 0..TIMEOUT_STEP_COUNT {
+/// Returns the result of `check`, or false once the socket has had no input for `check_timeout`.
+///
+/// Input restarts the timeout, because the answer waits behind all that the node has sent before it.
+async fn run_check(
+    check: impl Future<Output = bool>,
+    check_timeout: Duration,
+    socket_monitor: &SocketMonitor,
+) -> bool {
+    let (mut check, mut silent_step_count) = (pin!(check), 0);
+    while silent_step_count < TIMEOUT_STEP_COUNT {
+        let read_at = socket_monitor.get_read_time();
         if let Ok(can_serve) = timeout(check_timeout / TIMEOUT_STEP_COUNT, &mut check).await {
             return can_serve;
         }
+        let has_input = socket_monitor.get_read_time() != read_at;
+        silent_step_count = if has_input { 0 } else { silent_step_count + 1 };
     }
     false
 }
@@ -169,6 +182,8 @@ pub(super) async fn check_connectivity(connection: Connection) -> bool {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+
+    use tokio::io::AsyncReadExt;
 
     use super::*;
 
@@ -194,7 +209,8 @@ mod tests {
             last_request_at.set(Some(Instant::now()));
             sleep(Duration::from_secs(5)).await;
         };
-        let failure = monitor.wait_for_failure(Duration::ZERO, || {
+        let socket_monitor = SocketMonitor::new();
+        let failure = monitor.wait_for_failure(Duration::ZERO, &socket_monitor, || {
             check_count.set(check_count.get() + usize::from(get_silence().is_none()));
             check_node(get_silence())
         });
@@ -231,6 +247,37 @@ mod tests {
             sleep(50 * MILLISECOND).await;
             true
         };
-        assert!(run_check(check, 125 * MILLISECOND).await);
+        assert!(run_check(check, 125 * MILLISECOND, &SocketMonitor::new()).await);
+    }
+
+    /// Runs `check` with a timeout of 120 ms, on a socket that reads every 100 ms for 1 s. Returns its result and duration in ms.
+    async fn run_check_during_input(check: impl Future<Output = bool>) -> (bool, u128) {
+        let (socket_monitor, started_at) = (SocketMonitor::new(), Instant::now());
+        let mut socket = socket_monitor.clone().wrap_socket(tokio::io::repeat(0));
+        tokio::spawn(async move {
+            for _ in 0..10 {
+                sleep(100 * MILLISECOND).await;
+                socket.read_u8().await.unwrap();
+            }
+        });
+        let can_serve = run_check(check, 120 * MILLISECOND, &socket_monitor).await;
+        (can_serve, started_at.elapsed().as_millis())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn check_returns_an_answer_that_waits_behind_other_input() {
+        for can_serve in [true, false] {
+            let check = async {
+                sleep(950 * MILLISECOND).await;
+                can_serve
+            };
+            assert_eq!(run_check_during_input(check).await, (can_serve, 950));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn check_times_out_after_the_latest_input() {
+        let (can_serve, duration_ms) = run_check_during_input(std::future::pending()).await;
+        assert!(!can_serve && (1_120..=1_150).contains(&duration_ms), "duration_ms {duration_ms}");
     }
 }
