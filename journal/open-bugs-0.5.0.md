@@ -19,7 +19,6 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A backup, cursor or directory from below version 6 | `series_of_version_5_refuses_a_renamed_copy`, `cursor_of_version_5_expires_at_a_return_to_disk_snapshots` |
 | An interrupted restore below version 6 | `unfinished_restore_into_version_5_gives_no_backup` |
 | Partial transactions in a salvage | `default_salvage_of_different_moments_has_whole_transactions`, `rollback_finds_a_whole_state_after_a_checkpoint` |
-| An aborted transaction in a salvage of different moments | `salvage_of_different_moments_applies_no_aborted_transaction` |
 | **Transactions, holds and expiry** | |
 | A copy within 3 s of a restart | `restart_extends_no_duration_in_immediate_copies` |
 | A reverted backward step | `duration_from_before_an_exceeded_backward_step_ends_on_time` |

@@ -469,7 +469,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A salvage dropped skipped writes whose request records had expired](salvage/salvage-expired-record.md) | Fixed |
 | A | [A salvage evaluated version conditions without the version floor](salvage/salvage-lost-version-floor.md) | Fixed |
 | A | [A salvage of disk snapshots restores partial transactions](salvage/salvage-splits-transactions.md) | Partly fixed |
-| A | [A salvage of two moments exits with 0, and applies an aborted transaction](salvage/salvage-applies-aborted-transaction.md) | Open |
+| A | [A salvage of two moments has status 0, and applies a transaction that was answered as aborted](salvage/salvage-applies-aborted-transaction.md) | Fixed |
 | A | [A salvage replaced an acknowledged write by uncommitted attempts](salvage/salvage-uncommitted-attempt.md) | Fixed |
 | A | [A salvage's rollback discards writes behind an attempt that had no effect](salvage/salvage-rollback-discards-behind-void-attempt.md) | Fixed |
 | A | [A skipped write that had failed made a salvage drop a later one](salvage/salvage-inflated-version.md) | Fixed |

@@ -3,7 +3,7 @@
 //! Every range that the salvage calls complete must have the writes that were acknowledged until then. Without a lost
 //! disk, all directories together must give only complete ranges. Both also hold if one read fails or returns a wrong bit, and the
 //! first if a sector becomes unreadable during the salvage, unless that leaves a range with a majority only through an older copy.
-//! All directories may need `--latest-directories` only to decide between two conflicting writes, and the salvage must say so.
+//! A range may need `--latest-directories` with all directories only to decide between two conflicting writes, and the salvage must say so.
 //! An incomplete range may be merged from several states, and must still show one history per key.
 
 use std::collections::BTreeSet;
@@ -166,7 +166,8 @@ impl Simulation {
         }
         let incomplete_keys =
             KeySet::from(&KeyInterval::default()).compute_difference(&complete_keys);
-        let ResolvedQueues { effects, dependent_keys, has_partial_transaction } =
+        // The directories are from one moment, so the ambiguous keys must be exact too.
+        let ResolvedQueues { effects, dependent_keys, has_partial_transaction, .. } =
             queues.resolve_queues(&incomplete_keys);
         if has_partial_transaction && incomplete_keys.is_empty() {
             return Err(

@@ -10,7 +10,7 @@
 The property test demanded a strict prefix of each key's history, which was this bug. It now permits the absence of an unsettled transaction that another key lacks, and takes each request's status from its record.
 
 **Cost.** A rollback evaluates the queues once more. If an older copy lacks the part of an attempt that was applied, and no directory has the outcome, the later writes are evaluated without it, as in a salvage without a rollback.
-That [can apply an aborted transaction](salvage-applies-aborted-transaction.md).
+That [can apply an aborted transaction](salvage-applies-aborted-transaction.md), so those keys are listed as ambiguous.
 
 ## Record
 

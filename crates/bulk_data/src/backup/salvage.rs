@@ -64,6 +64,8 @@ pub struct SalvageReport {
     pub missing_keys: Vec<KeyInterval>,
     /// The other keys that share unsettled transactions with incomplete or missing ones, or depend on such a key.
     pub dependent_keys: BTreeSet<Bytes>,
+    /// The other keys whose results are exact only if the directories are from one moment. Empty with [`SalvageOptions::are_latest`].
+    pub ambiguous_keys: BTreeSet<Bytes>,
     /// `None` unless a rollback has made all transactions whole. These keys then lack their latest writes in the directories.
     pub reverted_keys: Option<BTreeSet<Bytes>>,
     /// The backup has a partial transaction on unknown keys, so every key is incomplete.
@@ -75,6 +77,11 @@ pub struct SalvageReport {
 impl SalvageReport {
     /// Returns whether the backup has every acknowledged write.
     pub fn is_complete(&self) -> bool {
+        self.has_all_ranges() && self.ambiguous_keys.is_empty()
+    }
+
+    /// Returns whether no interval is missing or incomplete.
+    pub fn has_all_ranges(&self) -> bool {
         self.missing_keys.is_empty()
             && self.intervals.iter().all(|interval| interval.description.defect.is_none())
     }
@@ -213,9 +220,12 @@ impl SalvagedFiles {
         let incomplete_keys = KeySet::from_iter(
             defective.map(|interval| &interval.keys).chain(&self.missing_keys).cloned(),
         );
-        let resolved = std::mem::take(&mut self.queues).resolve_queues(&incomplete_keys);
+        let mut resolved = std::mem::take(&mut self.queues).resolve_queues(&incomplete_keys);
         // One range has no two moments.
         let may_mix_moments = may_mix_moments && self.intervals.len() > 1;
+        if !may_mix_moments {
+            resolved.ambiguous_keys.clear();
+        }
         let defect = resolved
             .has_partial_transaction
             .then_some(PARTIAL_TRANSACTION_DEFECT)
@@ -272,7 +282,7 @@ pub fn salvage_backup(
             .filter(|_| defect == Some(PARTIAL_TRANSACTION_DEFECT) && files.can_verify_rollback());
     }
     let SalvagedFiles { cluster, damages, missing_keys, entries, mut intervals, .. } = files;
-    let ResolvedQueues { mut effects, mut dependent_keys, .. } = resolved;
+    let ResolvedQueues { mut effects, mut dependent_keys, ambiguous_keys, .. } = resolved;
     let mut reverted_keys = None;
     if let Some(rollback) = &mut rollback {
         (effects, defect) = (std::mem::take(&mut rollback.effects), Some(ROLLBACK_DEFECT));
@@ -293,8 +303,9 @@ pub fn salvage_backup(
     let mut entries = entries.collect::<Result<Vec<_>>>()?;
     // Missing keys have no entry of their own, and a restore adopts the IDs of all entries in every range.
     missing_keys.iter().for_each(|keys| add_lost_requests(&mut entries[0], keys));
-    let dependent_intervals = dependent_keys.iter().map(|key| KeyInterval::from_key(key));
-    let incomplete_keys = incomplete_keys.compute_union(&dependent_intervals.collect());
+    let listed_intervals =
+        dependent_keys.union(&ambiguous_keys).map(|key| KeyInterval::from_key(key));
+    let incomplete_keys = incomplete_keys.compute_union(&listed_intervals.collect());
     let manifest = create_manifest(cluster, entries, &intervals, &incomplete_keys);
     manifest.save(output_directory)?;
     let backup = manifest.get_summary();
@@ -303,6 +314,7 @@ pub fn salvage_backup(
         intervals,
         missing_keys,
         dependent_keys,
+        ambiguous_keys,
         reverted_keys,
         has_partial_transaction: defect == Some(PARTIAL_TRANSACTION_DEFECT),
         damages,

@@ -18,6 +18,9 @@ use crate::progress::Progress;
 const COMPLETE_NOTICE: &str = "The backup has every acknowledged write, provided that the directories are the nodes' latest ones.";
 const INCOMPLETE_NOTICE: &str = "The backup may lack acknowledged writes to the keys that are incomplete or missing, \
     so `restore` needs --accept-data-loss. The intact, latest directories of a majority of a range's replicas hold all of its writes.";
+const AMBIGUOUS_NOTICE: &str = "The backup treats a transaction that lacks a part as void, and the results on the ambiguous keys depend on that. \
+    If the directories are from different moments, those keys may lack acknowledged writes, or have writes that were answered as failed, \
+    so `restore` needs --accept-data-loss. Pass --latest-directories if no directory is an older copy.";
 const PARTIAL_TRANSACTION_NOTICE: &str = "The backup has the latest state of each key, and partial transactions. \
     --roll-back-partial-transactions tries to revert their keys, which then lose their later acknowledged writes.";
 const FAILED_ROLLBACK_NOTICE: &str = "The rollback has found no state with whole transactions, \
@@ -83,7 +86,13 @@ pub(super) fn print_lines(
 }
 
 fn get_notice(report: &SalvageReport) -> &'static str {
-    if report.is_complete() { COMPLETE_NOTICE } else { INCOMPLETE_NOTICE }
+    if report.is_complete() {
+        COMPLETE_NOTICE
+    } else if report.has_all_ranges() {
+        AMBIGUOUS_NOTICE
+    } else {
+        INCOMPLETE_NOTICE
+    }
 }
 
 /// Returns `None` unless the directories have a partial transaction on unknown keys.
@@ -140,6 +149,12 @@ fn format_report(report: &SalvageReport, rollback_notice: Option<String>) -> Vec
             escape_bytes(key)
         )
     }));
+    lines.extend(report.ambiguous_keys.iter().map(|key| {
+        format!(
+            "ambiguous: key \"{}\" may have other results than its clients got, unless the directories are from one moment",
+            escape_bytes(key)
+        )
+    }));
     if let Some(keys) = &report.reverted_keys {
         lines.extend(keys.iter().map(|key| {
             format!(
@@ -180,6 +195,7 @@ fn create_json(report: &SalvageReport, rollback_notice: Option<&str>) -> Result<
         object
     };
     json["dependent_keys"] = report.dependent_keys.iter().map(describe_key).collect();
+    json["ambiguous_keys"] = report.ambiguous_keys.iter().map(describe_key).collect();
     json["reverted_keys"] = report
         .reverted_keys
         .as_ref()

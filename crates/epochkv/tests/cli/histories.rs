@@ -229,7 +229,7 @@ async fn wait_until_salvage_is_partial(runner: &Runner) {
         take_disk_snapshot(runner, 1, "later");
         let output = runner.create_command("salvage later earlier -o mixed").output().unwrap();
         output.status.code() == Some(1)
-            && String::from_utf8_lossy(&output.stdout).contains("from different moments")
+            && String::from_utf8_lossy(&output.stdout).contains("applied on only some of its keys")
     })
     .await;
 }
@@ -246,6 +246,42 @@ async fn salvage_keeps_the_writes_of_intact_ranges_after_a_partial_transaction()
     assert_eq!(report["reverted_key_count"], 0, "{report}");
     let notice = report["rollback_notice"].as_str().unwrap();
     assert!(notice.contains("--roll-back-partial-transactions tries"), "{notice}");
+}
+
+/// The copy of node 1 has a write after an unsettled transaction, which the copy of node 2 lacks.
+#[tokio::test]
+async fn salvage_with_a_write_after_a_missing_part_needs_latest_directories() {
+    let runner = start_and_copy_second_node().await;
+    let ranges = runner.run_json("range list", 0);
+    let [first_key, second_key] = [1, 2].map(|node| {
+        let mut ranges = ranges.as_array().unwrap().iter();
+        KEYS[ranges.position(|range| range["members"] == json!([node])).unwrap()]
+    });
+    let operations =
+        [first_key, second_key].map(|key| json!({"op": "put", "key": key, "value": "1"}));
+    runner.write_file("transaction.json", json!(operations).to_string());
+    // After the next `Settle` of node 1, the salvage reports a partial transaction instead.
+    wait_until("a copy of node 1 lacks the outcome of the transaction", async || {
+        take_disk_snapshot(&runner, 2, "earlier");
+        runner.run_line("txn transaction.json --timeout 1m", 0);
+        runner.run_line(format!("put {first_key} queued --timeout 1m"), 0);
+        take_disk_snapshot(&runner, 1, "later");
+        _ = fs::remove_dir_all(runner.get_path("unstated"));
+        let report = runner.run_line("salvage later earlier -o unstated", 1);
+        report.get_text().contains("the results on the ambiguous keys")
+    })
+    .await;
+    let report = runner.run_json("salvage later earlier -o reported", 1);
+    let keys = [first_key.min(second_key), first_key.max(second_key)];
+    assert_eq!(report["ambiguous_keys"], json!(keys.map(|key| json!({"key": key}))), "{report}");
+    assert!(report["notice"].as_str().unwrap().contains("--latest-directories"), "{report}");
+    let incomplete_keys =
+        runner.run_json("restore reported --dry-run", 0)["incomplete_keys"].take();
+    assert_eq!(incomplete_keys.as_array().unwrap().len(), 2, "{incomplete_keys}");
+    runner.run_line("salvage later earlier -o stated --latest-directories", 0);
+    let export = read_export(&runner, "--from-backup reported");
+    assert!(export.contains(&format!("{first_key},queued,")), "{export}");
+    assert_eq!(export, read_export(&runner, "--from-backup stated"));
 }
 
 /// The salvage gets node 2 from before a transaction.

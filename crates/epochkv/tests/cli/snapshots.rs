@@ -204,8 +204,20 @@ async fn salvage_has_the_acknowledged_transactions_that_were_still_queued() {
     drop(load);
     let paths = [1, 2, 3].map(|id| runner.cluster.get_layout().get_data_directory(NodeId(id)));
     let [first, second, third] = paths.each_ref().map(|path| path.display());
-    let report = runner.run_json(format!("salvage {first} {second} {third} -o backup"), 0);
+    let line = format!("salvage {first} {second} {third} -o");
+    let report = runner.run_json(format!("{line} backup --latest-directories"), 0);
     assert_eq!(report["dependent_keys"], serde_json::json!([]));
+    // Without the statement, only ambiguous keys can make the same records incomplete.
+    let output = runner.create_command(format!("{line} unstated --json")).output().unwrap();
+    let unstated: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let has_ambiguous_keys = !unstated["ambiguous_keys"].as_array().unwrap().is_empty();
+    assert_eq!(output.status.code(), Some(has_ambiguous_keys.into()), "{unstated}");
+    let mut intervals = unstated["intervals"].as_array().unwrap().iter();
+    assert!(intervals.all(|interval| interval["defect"].is_null()), "{unstated}");
+    assert_eq!(
+        read_export(&runner, "--from-backup unstated"),
+        read_export(&runner, "--from-backup backup")
+    );
     check_restored_transfers(&runner, "backup", &acknowledged).await;
 }
 

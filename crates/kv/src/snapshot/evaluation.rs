@@ -59,6 +59,12 @@ impl JointEvaluator {
         self.cursors[part.queue_index].passed_count != part.entry_index
     }
 
+    /// Returns whether the entry after `part` is one without a vote, which [`Self::pass_attempt`] executes with it.
+    pub fn has_follower(&self, part: &QueuedPart) -> bool {
+        let next_entry = self.cursors[part.queue_index].entries.get(part.entry_index + 1);
+        next_entry.is_some_and(|entry| entry.find_voting_attempt().is_none())
+    }
+
     pub fn find_logged_outcome(&self, part: &QueuedPart) -> Option<AttemptOutcome> {
         self.get_entry(part).outcome
     }

@@ -95,6 +95,47 @@ fn salvage_reports_the_keys_that_depend_on_an_incomplete_range() {
     }
 }
 
+/// Returns the concatenated ambiguous keys of `store`.
+fn list_ambiguous_keys(store: &Store) -> String {
+    let mut queues = SalvagedQueues::default();
+    queues.add_store(store, &KeyInterval::default());
+    let keys = queues.resolve_queues(&Default::default()).ambiguous_keys;
+    keys.iter().map(|key| char::from(key[0])).collect()
+}
+
+#[test]
+fn salvage_reports_the_keys_whose_results_depend_on_an_attempt_with_a_missing_part() {
+    for create_parts in PART_FACTORIES {
+        let mut store = Store::new(0);
+        admit_parts(create_parts, &mut store, 1, "af", "af");
+        admit_parts(create_parts, &mut store, 2, "ab", "a");
+        admit_parts(create_parts, &mut store, 3, "ag", "a");
+        assert_eq!(list_ambiguous_keys(&store), "", "no result follows the void attempts");
+        admit_parts(create_parts, &mut store, 4, "ac", "ac");
+        admit_parts(create_parts, &mut store, 5, "cd", "cd");
+        admit_parts(create_parts, &mut store, 6, "de", "de");
+        settle_part(&mut store, "e", 6, AttemptOutcome::Applied, false);
+        assert_eq!(list_ambiguous_keys(&store), "abcdg");
+        settle_part(&mut store, "a", 2, AttemptOutcome::Void, false);
+        settle_part(&mut store, "a", 3, AttemptOutcome::Void, false);
+        assert_eq!(list_ambiguous_keys(&store), "", "the outcomes are logged");
+    }
+}
+
+/// A counter of 15 fails the `max` of the part, so the attempt was not applied at any moment.
+#[test]
+fn plain_write_is_ambiguous_only_after_an_attempt_that_may_have_been_applied() {
+    for (value, expected_keys) in [(0, "ab"), (15, "")] {
+        let mut store = Store::new(0);
+        let operation = super::create_put(value, Condition::Always);
+        let command = Command { key: "a".into(), request_id: "initial".into(), operation };
+        apply_item(&mut store, b"a", LogItem::Command(command));
+        admit_parts(Transaction::create_parts_with_checksum, &mut store, 1, "ab", "a");
+        add_plainly(&mut store, "a");
+        assert_eq!(list_ambiguous_keys(&store), expected_keys);
+    }
+}
+
 /// Each key has its own store. One that has settled has also forgotten the outcome, so only its checksum shows the attempt.
 #[test]
 fn salvage_finds_each_partial_transaction_of_stores_from_different_moments() {

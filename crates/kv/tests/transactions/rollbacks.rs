@@ -268,8 +268,8 @@ fn default_salvage_of_different_moments_has_whole_transactions() {
 }
 
 /// A transfer to key 1 takes the only unit of key 0, so one to key 2 aborts. No key has settled either, and key 1 has its first
-/// `command_count` commands.
-fn check_aborted_transfer(command_count: usize) {
+/// `command_count` commands. Returns the values and the ambiguous keys.
+fn salvage_aborted_transfer(command_count: usize) -> (Vec<i64>, Vec<u8>) {
     let history = create_history(&[
         Request { deltas: [(0, 1)].into(), settling_keys: Vec::new() },
         create_request([(0, -1), (1, 1)], &[]),
@@ -278,19 +278,18 @@ fn check_aborted_transfer(command_count: usize) {
     let (items, queues) = replay_prefixes(&history, &[(0, 3), (0, command_count), (0, 1)]);
     let resolved = queues.resolve_queues(&KeySet::default());
     let (values, _) = read_result(items, &resolved.effects);
-    assert!(values[2] == 0 || resolved.has_partial_transaction, "the aborted transfer is applied");
+    (values, resolved.ambiguous_keys.iter().map(|key| key[0]).collect())
 }
 
 #[test]
 fn salvage_of_one_moment_applies_no_aborted_transaction() {
-    check_aborted_transfer(1);
+    assert_eq!(salvage_aborted_transfer(1), (vec![0, 1, 0, 0], vec![]));
 }
 
-/// An expected failure: the first transfer counts as void, so the second one gets its unit.
+/// The first transfer counts as void, so the second one gets its unit, as it would if key 1 had never admitted its part.
 #[test]
-#[should_panic(expected = "the aborted transfer is applied")]
-fn salvage_of_different_moments_applies_no_aborted_transaction() {
-    check_aborted_transfer(0);
+fn salvage_of_different_moments_reports_the_keys_of_an_aborted_transaction() {
+    assert_eq!(salvage_aborted_transfer(0), (vec![0, 0, 1, 0], vec![0, 1, 2]));
 }
 
 /// The merged store has the part of key 1, and neither its checksum nor its timestamp. Reverting key 0 would give a checksum of 0.
