@@ -6,29 +6,29 @@ the entry; the pages in [`docs/`](../docs) describe the present. [Design details
 ## Bugs since 0.4.0
 
 Each bug has [an entry](bugs/README.md), with its fix's cost. [The record of the independent tests](review-of-first-fixes-0.5.0.md) has the verdicts on changed tests, and the leads. "Fixed" means at cluster version 6.
-A star marks an open bug without a test that is expected to fail.
+[The open bugs](open-bugs-0.5.0.md) lists each known issue with its test that is expected to fail, and the few that have none. [The last check of the promises](promise-check-0.5.0.md) lists the manual's exceptions.
 
 | Group | Fixed | Open after an attempt | Not tried |
 |---|---|---|---|
-| Backups, restores and salvage | All 7 known ones, and 9 new ones. The merge of request records has unit tests only; its seeds were not replayed. | [A salvage of different moments](bugs/salvage/salvage-splits-transactions.md) is refused, but keeps partial transactions under `--accept-data-loss`; [no general repair exists](one-history.md), but [the common case looks fixable](review-of-first-fixes-0.5.0.md#at-the-limits-after-the-speed-work). [A restore on a link that slows](bugs/backups/restore-fails-when-link-slows.md)\*. | Histories and restores wholly below version 6\* |
-| Deadlines | The 5 known rows, apart from the cases beside them; 16 new ones | [An early deadline right after a suspension](bugs/expiry/condition-compares-early-deadline.md), and [a clock's correction while all machines reboot](bugs/expiry/clock-correction-during-restart.md) (wrong answers; the latter's late expiry is a regression). [A copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md)\*. [The first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md) (regression). [A step during a suspension](bugs/expiry/suspension-after-step-gives-wrong-time.md) (wrong answer). | Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md), or a [reverted one](bugs/expiry/reverted-backward-step-delays-expiry.md) (regression). |
+| Backups, restores and salvage | All 7 known ones, and 13 new ones, among them [a salvage that applied an aborted transaction](bugs/salvage/salvage-applies-aborted-transaction.md). The merge of request records has unit tests only; its seeds were not replayed. | [A salvage of different moments](bugs/salvage/salvage-splits-transactions.md) is refused, but keeps partial transactions under `--accept-data-loss`. [No general repair exists](one-history.md); [a rollback](salvage-rollback.md) lost more acknowledged writes, and is off by default. [A restore on a link that slows](bugs/backups/restore-fails-when-link-slows.md). | Series and cursors wholly below version 6 |
+| Deadlines | The 5 known rows, apart from the cases beside them; 21 new ones | Wrong remaining times, each with a suspension: [right after it](bugs/expiry/condition-compares-early-deadline.md), [with a step during it](bugs/expiry/suspension-after-step-gives-wrong-time.md), and [beside a node that missed a step](bugs/expiry/missed-step-applied-to-later-keys.md) (regression). Late expiry: [a copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md), [a write just before a step](bugs/expiry/step-after-write-expires-late.md), and [some reverted backward steps](bugs/expiry/reverted-backward-step-delays-expiry.md) (both regressions). Refusals: [the first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md), and [a reboot after a step or suspension](bugs/expiry/reboot-after-suspension-refuses-reads.md) (both regressions). | Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md) (regression; analysed, with no code) |
 | Scripts and `MULTI` | All 6 known ones, and 3 new ones | [A failed `WATCH` of redis-py 4](bugs/redis/failed-watch-aborts-later-transaction.md) | |
-| Scripts under `ONCE` | All 7 known ones, and 3 new ones | A `TTL`'s bytes in records from below version 6\*. [`EXECABORT` under differing settings](bugs/redis/resent-exec-gets-execabort.md)\*. | |
-| Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 11 new ones | [go-redis before 9](bugs/redis/go-redis-resends-long-pipeline.md), or [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md) (double execution; [a guard for version 8 broke other clients](bugs/redis/lower-case-guard-breaks-other-clients.md), and was undone). The remaining guard refuses one configuration of ioredis (regression). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md)\*. [go-redis's `FullDuplex` is refused](bugs/redis/go-redis-full-duplex-refused.md) (regression; its fix applied writes twice, and was undone). | [An upload of go-redis over 3 s](bugs/redis/go-redis-long-upload-resent.md) (double execution). [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md): three designs, and no code. |
+| Scripts under `ONCE` | All 7 known ones, and 4 new ones, with [`EXECABORT` under differing settings](bugs/redis/resent-exec-gets-execabort.md) | A `TTL`'s bytes in records from below version 6, which cannot be told from a value | |
+| Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 15 new ones | Double execution by go-redis: [before 9](bugs/redis/go-redis-resends-long-pipeline.md), [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md), and [in an upload of over 3 s](bugs/redis/go-redis-long-upload-resent.md). Three further guards [broke other clients](bugs/redis/lower-case-guard-breaks-other-clients.md) or [caused resends](bugs/redis/go-redis-withheld-replies-cause-resend.md), and were undone. The remaining guard refuses one configuration of ioredis, and [go-redis's `FullDuplex`](bugs/redis/go-redis-full-duplex-refused.md) (regressions). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md). [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md). Slow [scans](bugs/clients/slow-scan-of-several-nodes-times-out.md) and [uploads](bugs/clients/slow-upload-hedges-exceed-timeout.md) on several nodes. | [go-redis in one region behind a slow link](bugs/redis/go-redis-guard-resets-in-one-region.md) (double execution; analysed, with no code) |
 | Local reads | All 3 known rows, and 1 new one | | |
 | Security | All 5 known rows, and 2 new ones | | |
-| Watches | Both known causes of skipped versions, 4 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s\*. [A killed backup delays events by 10 s](bugs/backups/interrupted-backup-delays-watches.md), and [one of many ranges for longer](bugs/backups/rounds-outlast-pause.md)\*. | A watch of all keys at the peak\* |
-| Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 10 new ones | [A needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code. | |
-| Waits of transactions | The hot keys' backlog, the spreading stall, [sold-out legs](sold-out-chains.md), [a sudden rise](bugs/overload/sudden-rise-fails-bookings.md) and the strict pin; 5 new ones | [Beyond the capacity, failures outlast the load](overload-feedbacks.md) by 1 to 2 s on a quiet machine, and starved nodes stop voting\*. [Crossed chains through different origins](bugs/transactions/crossed-conditions-block-keys.md). [990 nodes on 180 cores collapse under bookings](where-the-time-goes.md#bookings-through-relays)\*. [Late mass expiries](bugs/expiry/hold-expiries-fail-bookings-or-lag.md)\*. [Backups above 70% of the capacity](bugs/backups/further-pause-releases-all-drains.md) (the fix delayed watches, and was undone). [Fewer conditional transactions on two hot keys](bugs/transactions/lower-chain-throughput.md)\* (regression). | Large transactions under a small `max_pending_bytes`\*. Concurrent transactions on one Redis connection\*. [The inquiries' backoff stalls keys](bugs/overload/inquiry-backoff-stalls-keys.md)\* (regression). |
-| Failover of transactions | Cut links, long outages, dead relays and [the stall at a member's return](return-of-a-member.md); 3 new ones | [A node with half of the CPU time that it needs](bugs/slow-members/slow-node-fails-bookings.md). [The large switch fails 2% of its bookings](bugs/overload/stall-counts-as-transaction-overload.md)\*. [A member that fails during a closing](bugs/consensus/recovery-names-silent-member.md). | |
+| Watches | Both known causes of skipped versions, 4 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s. [A killed backup delays events by 10 s](bugs/backups/interrupted-backup-delays-watches.md), and [one of many ranges for longer](bugs/backups/rounds-outlast-pause.md). | [A watch of all keys at the peak](bugs/watches/watch-of-all-keys-overloads-gateway.md). [A resumed watch beside a stalled range](bugs/watches/resumed-watch-waits-for-first-range.md). |
+| Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 11 new ones, with [a limit of 512 MiB](bugs/disk-and-memory/small-memory-limit-kills-nodes.md) | | [A needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code |
+| Waits of transactions | The hot keys' backlog, the spreading stall, [sold-out legs](sold-out-chains.md), [a sudden rise](bugs/overload/sudden-rise-fails-bookings.md) and the strict pin; 6 new ones | [Beyond the capacity, failures outlast the load](overload-feedbacks.md) by 1 to 2 s on a quiet machine, and starved nodes stop voting. [Crossed chains through different origins](bugs/transactions/crossed-conditions-block-keys.md). [990 nodes on 180 cores collapse under bookings](where-the-time-goes.md#bookings-through-relays). [Late mass expiries](bugs/expiry/hold-expiries-fail-bookings-or-lag.md). [Backups above 70% of the capacity](bugs/backups/further-pause-releases-all-drains.md) (the fix delayed watches, and was undone). [Fewer conditional transactions on two hot keys](bugs/transactions/lower-chain-throughput.md) (regression). | [Small limits](bugs/transactions/small-limits-void-attempts.md). [Concurrent transactions on one Redis connection](bugs/redis/common-key-serializes-transactions.md). [A split under overload](bugs/overload/split-under-overload-lowers-goodput.md). [A sell-out with slow votes](bugs/transactions/sell-out-with-slow-votes-delays-bookings.md). |
+| Failover of transactions | Cut links, long outages, dead relays and [the stall at a member's return](return-of-a-member.md); 3 new ones | [A node with half of the CPU time that it needs](bugs/slow-members/slow-node-fails-bookings.md). [The large switch fails bookings without spare CPU time](bugs/overload/stall-counts-as-transaction-overload.md). [A member that fails during a closing](bugs/consensus/recovery-names-silent-member.md). | **[Virginia's loss at the peak fails requests in every region](bugs/transactions/region-loss-near-a-hot-legs-capacity.md)**, on 45 machines |
 | Damaged logs | A start that refused a mixed image, and [a segment of another log](bugs/storage/segment-of-erased-log.md) | | |
-| Full disks and placement | Deletes that free no space, substitutes' quotas, refused moves, failing targets and a full start; 4 new ones | [A reboot beside a member without room for its delta](bugs/disk-and-memory/left-out-member-stalls-after-reboot.md). [A repair beside an own copy that barely progresses](bugs/placement/slow-own-copy-lets-repair-overfill.md). | Growth from 45 to 50 nodes. A region's only node\*. A range too large for any target\*. |
+| Full disks and placement | Deletes that free no space, substitutes' quotas, refused moves, failing targets and a full start; 4 new ones | [A reboot beside a member without room for its delta](bugs/disk-and-memory/left-out-member-stalls-after-reboot.md). [A repair beside an own copy that barely progresses](bugs/placement/slow-own-copy-lets-repair-overfill.md). | Growth from 45 to 50 nodes. [A region's only node](bugs/placement/only-node-of-region-keeps-replicas.md). [A range too large for any target](bugs/placement/large-range-blocks-repair.md). |
 | Starts and addresses | The stop record at a signal, new addresses, a blocked state directory, and unpurged tombstones | | [Three intact nodes serve nothing](bugs/rollbacks/late-report-of-replaced-disk.md). Records from fast clocks keep a node full. |
-| Backups that stop, and imports | One unreachable node, a replaced node, failed runs, 25,000 ranges, S3's retries, holds and checkpoints; 1 new one | [A late resume after a purge](bugs/import-export/resumed-import-version-floor.md) | `FULL` after a failed split\*. Empty ranges after repeated imports. |
-| Procedures and reports | Kubernetes, systemd, the rolling restart, false alerts, endpoints, the dashboard, five messages and the documents' contradictions; 2 new ones | | `ipv4:A,B`, slow uploads and scans, a mistyped `cluster_name`\*, `cluster add` during a rise, and salvage's status for whole data |
-| Catch-up and recovery | A slow copy's refusals, a stuck donor, a restarted leader; 1 new one | [A return over links below half of the write rate](bugs/slow-members/return-waits-for-overloaded-channel.md) | A returning majority, a rebuild of 67 million records\*, slow disks and packet loss |
+| Backups that stop, and imports | One unreachable node, a replaced node, failed runs, 25,000 ranges, S3's retries, holds and checkpoints; 1 new one | [A late resume after a purge](bugs/import-export/resumed-import-version-floor.md) | `FULL` after a failed split. Empty ranges after repeated imports. |
+| Procedures and reports | Kubernetes, systemd, the rolling restart, false alerts, endpoints, the dashboard, five messages and the documents' contradictions; 2 new ones | [`cluster add` during a rise](bugs/placement/add-below-cluster-version.md) | `ipv4:A,B`, a mistyped `cluster_name`, and salvage's status for whole data |
+| Catch-up and recovery | A slow copy's refusals, a stuck donor, a restarted leader; 2 new ones | [The first attempt of a return over slow links stalls its ranges](bugs/slow-members/return-waits-for-overloaded-channel.md) | A returning majority, [a large rebuild](bugs/slow-members/rebuild-delays-writes.md), [a starved node with many ranges](bugs/overload/slow-node-with-many-ranges-stays-out.md), [switches without spare CPU time](bugs/overload/policy-ignores-cpu-time.md), slow disks and packet loss |
 | Wrong clocks and request IDs | | | All rows of the known issues |
-| The tests' faults | Format 5 is recorded. The known issues' scripts can fail. Three wrong checks of the simulator, and five weakened tests. | `partial_rebuild_exhausts_disk.py` passes on 0.4.0 too. [Other weaker tests](review-of-first-fixes-0.5.0.md#of-the-fixes-for-stalls-and-reports). | Two lost seeds; the simulator's bounds on late holds, missing results and salvage's exempt keys |
+| The tests' faults | Format 5 is recorded. The known issues' scripts can fail. Three wrong checks of the simulator, and nine weakened tests. | [A fault test that needs its own CPUs](bugs/tests/speed-targets-in-fault-tests.md). [Other weaker tests](review-of-first-fixes-0.5.0.md#of-the-last-fixes). | Two lost seeds; the simulator's bounds on late holds, missing results and salvage's exempt keys |
 
 [Where the time goes](where-the-time-goes.md) has the speed targets since 0.4.0, each with its measurement, and the limits at full size.
 
@@ -62,6 +62,7 @@ A star marks an open bug without a test that is expected to fail.
 - [Sessions of watches that retransmit](watch-sessions.md)
 - [One clock for deadlines](one-clock-for-deadlines.md)
 - [Conflicts between clocks](clock-conflicts.md)
+- [Clock steps of uncertain length](uncertain-clock-steps.md)
 - [Holds and tokens with prefixes](holds-and-prefixes.md)
 - [Reserved bytes](reserved-bytes.md)
 - [Bounded waits in a key's queue](bounded-waits.md)
@@ -99,6 +100,7 @@ A star marks an open bug without a test that is expected to fail.
 - [Incremental backups](incremental-backups.md)
 - [Snapshots, and the restore's speed](snapshots.md)
 - [Whole states of one history](one-history.md)
+- [The rollback of a salvage](salvage-rollback.md)
 
 ## Runtime and interfaces
 

@@ -24,6 +24,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A reverted backward step | `duration_from_before_an_exceeded_backward_step_ends_on_time` |
 | A forward step right after a write, and its revert | `long_duration_from_just_before_a_reverted_step_ends_on_time_after_a_restart` |
 | An isolation during a write and a forward step | **None**. In 24 simulated schedules the key ended on time. One of five members was isolated for 3, 8 or 18 s, from between 1 s before and 0.6 s after the write, and paused for 0 or 3 s afterwards. The clocks stepped by 60 s, and the other four restarted in turn. |
+| A reboot after a step or a suspension | `condition_is_answered_after_a_reboot_of_all_nodes_during_a_step` |
 | A backward correction | `duration_from_before_a_backward_step_ends_on_time` |
 | The first deadline with few nodes | `first_deadline_needs_only_a_majority_of_its_range` |
 | A failure near the end of a recovery | `member_that_fails_just_before_a_closing_costs_no_second_recovery` |

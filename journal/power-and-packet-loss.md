@@ -59,7 +59,7 @@ Resident memory includes shared pages of the executable, so it can exceed the li
 
 At 512 MiB, up to three of five nodes died in one step, also under deletes alone. In the first run, two nodes then died in each of their next starts, before their first log line, while their peers held 100 to 160 MiB of data.
 Without a limit, a start with 179 MiB of data took 566 to 590 MiB, and 653 to 685 in 0.4.0. The nodes keep to the manual's formula, which gives 1,216 MiB there.
-The likely cause is that the default data limit leaves no room for the buffer budget's minimum of 64 MiB, and that `max_range_bytes` and `max_log_bytes` do not shrink with the limit. That is an open bug.
+The likely cause is that the default data limit leaves no room for the buffer budget's minimum of 64 MiB, and that `max_range_bytes` and `max_log_bytes` do not shrink with the limit. [A node now refuses those defaults](bugs/disk-and-memory/small-memory-limit-kills-nodes.md).
 
 ## At full size
 
@@ -100,7 +100,7 @@ Each phase has the streams of the multi-leg opening on new hot keys, except in r
 
 Without Virginia, all five regions failed requests, also single-key ones: 13% of the phase's bookings in run 4, and 1.8% in run 13. The failures peaked 11 s or more after the loss, and not at it. The median machine stayed idle for 1.4 cores or more.
 The backlog grew mainly on one copyset, to 83,000 commands on a node in run 4. In that run the copyset had a machine that lost 2 cores to its host, and the node that had just rebooted stopped voting for 10 s. In run 13 no node stopped voting, and over 11,000 keys counted as stalled for a moment.
-That is an open bug, and its cause was not traced.
+That is [an open bug](bugs/transactions/region-loss-near-a-hot-legs-capacity.md), whose cause is only partly traced.
 
 ### The three failures
 

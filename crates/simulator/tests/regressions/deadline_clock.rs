@@ -343,22 +343,37 @@ fn partial_correction_during_a_reboot_of_all_nodes_shortens_no_duration() {
     assert_change_time(&run_script(LEADER, &script), None, 45_000..58_000);
 }
 
-#[test]
-fn condition_is_refused_after_a_reboot_of_all_nodes_during_a_step() {
+fn check_condition_after_reboot(offset_ms: i64, is_expected: fn(&Response) -> bool) {
     let (expiry, condition) = (Expiry::from_ttl_ms(2_000), ExpiryCondition::Later);
     let change = LifetimeOperation::SetExpiry { expiry, condition, returns_previous: false };
     let command =
         Command { key: "lock".into(), request_id: "extend".into(), operation: change.into() };
-    let is_refused = |response: &Response| matches!(response, Response::Refused(_));
-    let check = Action::CheckResponse(NodeId(5), Request::Write(command), is_refused);
+    let check = Action::CheckResponse(NodeId(5), Request::Write(command), is_expected);
     run_script(
         LEADER,
         &[
-            reboot_during_step(3_600_000),
+            reboot_during_step(offset_ms),
             create_script(30_000, check),
             poll_key("lock", 46_000..47_000),
         ],
     );
+}
+
+#[test]
+fn condition_is_refused_after_a_reboot_of_all_nodes_during_a_step() {
+    check_condition_after_reboot(3_600_000, |response| matches!(response, Response::Refused(_)));
+}
+
+#[test]
+fn condition_is_answered_after_a_reboot_of_all_nodes_that_reverts_a_step() {
+    check_condition_after_reboot(0, |response| matches!(response, Response::Write(_)));
+}
+
+/// A known issue: no clock has measured the step through the reboot.
+#[test]
+#[should_panic(expected = "Refused(")]
+fn condition_is_answered_after_a_reboot_of_all_nodes_during_a_step() {
+    check_condition_after_reboot(3_600_000, |response| matches!(response, Response::Write(_)));
 }
 
 #[test]
