@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 104 rows, 98 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 106 rows, 99 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -14,6 +14,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A deadline right after a suspension | `condition_compares_the_true_end_of_a_duration_whose_resumed_origin_has_failed` |
 | A restart after a forward step, below version 6 | `duration_at_version_5_keeps_its_time_through_a_forward_step_and_a_restart` |
 | A suspension after a forward step | `suspension_of_the_only_running_node_and_an_equal_backward_step_give_no_wrong_remaining_time` |
+| A missed step beside suspended peers | `missed_step_changes_no_later_key_after_a_suspension_and_a_restart_of_the_peers` |
 | `get_many` of a hold below version 6 | `get_many_at_version_5_reports_a_hold` |
 | A resolve of a script from below version 6 | `resolve_omits_the_encoded_lifetime_in_a_record_of_version_5` |
 | A backup, cursor or directory from below version 6 | `series_of_version_5_refuses_a_renamed_copy`, `cursor_of_version_5_expires_at_a_return_to_disk_snapshots` |
@@ -55,6 +56,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | Python with few file descriptors | `test_first_call_with_one_free_descriptor_does_not_abort`. It is not strict, because gRPC does not abort in every run. |
 | Slow uploads and scans on several nodes | `tools/slow_upload_times_out.py`, `tools/slow_scan_times_out.py` |
 | Many commands with 190,000 ranges | **None**. It needs that many ranges, and no smaller test was tried. |
+| A starved node with very many ranges | **None**. [It shows only beside other load](bugs/overload/slow-node-with-many-ranges-stays-out.md), in the two tests of `range_count`. |
 | `UNKNOWN` beside an exhausted replica | `key_is_readable_after_an_unknown_write_while_a_replica_is_exhausted` |
 | Concurrent transactions on one connection | `concurrent_transactions_of_one_connection_share_a_round_trip` |
 | A command after an unknown transaction | `read_after_an_unknown_transaction_under_once_keeps_its_id_usable`. It shows the connection's resolve of the ID. |

@@ -159,3 +159,39 @@ Leads:
 - After a reboot and two kills on slow links, a returning node was ready after 70 s instead of 10 to 15.
 - On 55 starved nodes with faults, keys once stayed unreadable for 70 s after the load.
 - If a whole copyset is down, the only critical alert is `EpochkvRequestsFailing`.
+
+## Of the last fixes
+
+| Part or fixes | What held | Finds | Of them regressions |
+|---|---|---|---|
+| [Power loss, packet loss, memory limits and the full size](power-and-packet-loss.md), on separate machines | 59 rounds with 66 power losses; 606 million operations on 45 machines | 2 | 0; one was not tried on 0.4.0 |
+| Clients, the record, the undo for go-redis, and the steps of an interrupted node | 54 recorded rounds with 961,000 requests and 1,984 faults; 61,000 replies compared with Redis 8.8; 90 runs of clocks | 3 | 2 |
+| The bulk channel's wait, the long repair, the full disk's restart and the slow own copy | 17 rounds of faults, and 10 of the procedures | 1 | 1 |
+| The cutoff of go-redis's uploads, `UNKNOWN` for `EXEC`, and the limit of `AsyncClient` | About 110 runs with go-redis 9.7.3 and 9.24.1, redis-py and ioredis | 2 | 1, so that fix was undone |
+| The salvage's rollback, overlapping series and the restore below version 6 | 72 recorded salvages, and 583 overlapping backups, in which the fixed race never occurred | 3 | 2, so the rollback is off by default |
+| Slow uploads and scans, a dead origin's keys, and an outage's backlog | 287 large transactions beside 36 faults; six rounds with 357,000 requests. The gain of the backlog's fix did not show through the noise. | 3 | 1 |
+| A return's streams, measurements before a step, and uncertain steps | 25 rounds with 3,760 timed expiries; four recorded rounds; eleven returns | 1 | 1 |
+
+| Test | Verdict | Since then |
+|---|---|---|
+| `signals.rs`, `log_bound.rs`, `balancing_move_to_a_slow_node_blocks_no_repair`, `joint_queues.rs`, `rolling.rs`, the three cases of `resp_transactions.rs` | As strict | |
+| `expiry.rs`, `catch_up_fills_disk.py`, `partial_rebuild_exhausts_disk.py` | Stricter. Both scripts now fail on 0.4.0. | |
+| The blocked state directory | Weaker: no position file, and no later start | Both are back; checked |
+| `mutants/expiry.toml` | Slightly weaker: two mutants change shared functions, so they are easier to catch, and one changes another rule | Open |
+| `transactions_and_holds_pass_the_check_under_faults`, split in two | Weaker | The original is back |
+| The tests of slow uploads and scans | Weaker than their scripts: longer timeouts, twice the rate, and one node | The values are back, and the scripts are expected failures on several nodes |
+| `switches_sustain_overload.py`, replaced by a simulator script | A tighter limit, but 20 simulated ranges instead of 4,000 real ones, and another mechanism | Open. [The script's control was overloaded itself](bugs/tests/control-of-switches-was-overloaded.md). |
+| `salvage_of_directories_from_different_moments_is_incomplete` | Weaker: its text also matched the rollback's message | Restored |
+| The tests of uncorrected deadlines | Weaker: only one case asserted that no correction helped | All do, for both kinds of pause |
+| `check_keys` of the clock's schedules | Accepts a refusal by all nodes for a key without a true time | Unchanged, by design |
+| `alignment_of_cancellations_*`; splits in `transaction_overload.rs` | See above | The limit of 500 ms is an expected failure, at 1,494 ms. Splits are on again, except in three tests. |
+
+Leads:
+
+- After a rush that followed an outage, more bookings failed with the backlog's fix in four of five pairs, up to 979 against 385, on a saturated machine.
+- Once, a majority was paused for 12 s after an acknowledged write, and `PTTL` was 12 s too high everywhere. It did not repeat in 29 further rounds and 54 simulated runs.
+- Once, six holds had not expired 190 s after clock steps of 100 s in both directions.
+- Two rollbacks of a salvage failed after restarts without a checkpoint, and the report gave no reason. One applied a write that had been answered as failed, and listed its key.
+- Nodes stopped voting seven times during three loads of 60 million keys.
+- A drain can return while its target votes in only one of 25 ranges.
+- A node's own copies that restart endlessly may block a repair.

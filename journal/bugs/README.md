@@ -186,6 +186,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Keys outlived their duration after a correction of the clocks](expiry/late-after-clock-correction.md) | Fixed |
 | B | [One wrong clock in a bare majority refuses new deadlines](expiry/wrong-clock-in-bare-majority-refuses-deadlines.md) | Open |
 | C | [A mass expiry failed bookings, and the expiries of a rush fell behind](expiry/hold-expiries-fail-bookings-or-lag.md) | Partly fixed after 0.4.0 |
+| C | [After a step or a suspension, a reboot of all machines refuses reads of expiring keys](expiry/reboot-after-suspension-refuses-reads.md) | Open |
 | C | [Single expiries disabled the pacing of a later mass expiry](expiry/single-expiries-disable-pacing.md) | Fixed after 0.4.0 |
 
 ## import-export
