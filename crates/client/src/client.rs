@@ -12,8 +12,8 @@ use bytes::Bytes;
 use epochkv_api::KeyInterval;
 use epochkv_kv::{
     Command, Condition, Deadline, Expiry, ExpiryCondition, Hold, HoldAction, HoldLeg, HoldRequest,
-    HoldResult, Lifetime, LifetimeOperation, Operation, OperationResult, ReadResult, Scan,
-    ScanEntry, ScanPage, Transaction, WriteResult,
+    HoldResult, LifetimeOperation, Operation, OperationResult, ReadResult, Scan, ScanEntry,
+    ScanPage, Transaction, WriteResult,
 };
 use futures::Stream;
 use tokio::sync::{mpsc, oneshot};
@@ -159,35 +159,20 @@ impl Client {
             .fold(self.transact(), |builder, (key, amount)| builder.reserve(key, amount))
     }
 
-    /// Reads up to 128 keys, and sees each transaction on all of them or on none. Only the result of a hold has a deadline.
-    /// That comes from a later read, and is 0 if the hold has ended by then.
+    /// Reads up to 128 keys, and sees each transaction on all of them or on none. The results have no deadlines,
+    /// and do not show that a key is a hold.
     pub async fn get_many<K: Into<Bytes>>(
         &self,
         keys: impl IntoIterator<Item = K>,
     ) -> Result<Vec<ReadResult>, Error> {
-        let keys: Vec<Bytes> = keys.into_iter().map(Into::into).collect();
-        let result = keys.iter().cloned().fold(self.transact(), TransactionBuilder::get).await?;
-        let (mut states, mut holds) = (Vec::with_capacity(keys.len()), Vec::new());
-        for (key, result) in keys.into_iter().zip(result.operations) {
-            let OperationResult::Exact(exact) = result else {
-                return Err(
-                    Refusal::new(RefusalReason::Unavailable, "the reply has no value").into()
-                );
-            };
-            if exact.has_hold_marker() {
-                let index = states.len();
-                holds.push(async move { self.get(key).await.map(|later| (index, later)) });
+        let result = keys.into_iter().fold(self.transact(), TransactionBuilder::get).await?;
+        let convert = |result| match result {
+            OperationResult::Exact(exact) => {
+                Ok(ReadResult::new(exact.previous_value, exact.version))
             }
-            states.push(ReadResult::new(exact.previous_value, exact.version));
-        }
-        for (index, later) in futures::future::try_join_all(holds).await? {
-            let is_same_hold = later.lifetime.is_hold() && later.value == states[index].value;
-            states[index].lifetime = match is_same_hold {
-                true => later.lifetime,
-                false => Lifetime::Hold(Deadline { unix_ms: 0, ttl_ms: 0 }),
-            };
-        }
-        Ok(states)
+            _ => Err(Refusal::new(RefusalReason::Unavailable, "the reply has no value").into()),
+        };
+        result.operations.into_iter().map(convert).collect()
     }
 
     /// Takes each amount from its counter, or none of them, and returns them after `ttl` unless the hold is confirmed.

@@ -254,23 +254,71 @@ async fn confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case() {
 }
 
 #[tokio::test]
-async fn get_many_reports_a_hold() {
+async fn read_only_transaction_marks_a_hold() {
     let cluster = crate::common::start_cluster(3).await;
     let client = crate::common::connect_client(&cluster, None).await;
     create_hold_with_uuid(&client, "hold").await;
     let hold = client.get("hold").await.unwrap();
     client.put("copy", hold.value.clone().unwrap()).await.unwrap();
     for keys in [&["hold"][..], &["copy", "hold", "absent", "hold/leg", "hold"]] {
+        let transaction = keys.iter().fold(client.transact(), |builder, &key| builder.get(key));
+        let operations = transaction.await.unwrap().operations;
         let results = client.get_many(keys.iter().copied()).await.unwrap();
-        for (&key, result) in keys.iter().zip(results) {
-            assert_eq!(result.lifetime.is_hold(), key == "hold", "{key}");
-            let find_unix_ms = |lifetime: epochkv_client::Lifetime| {
-                lifetime.find_deadline().map(|deadline| deadline.unix_ms)
-            };
-            let expected = client.get(key).await.unwrap();
-            assert_eq!(find_unix_ms(result.lifetime), find_unix_ms(expected.lifetime), "{key}");
-            assert_eq!((result.value, result.version), (expected.value, expected.version), "{key}");
+        for (index, &key) in keys.iter().enumerate() {
+            let has_marker = operations[index].find_exact().unwrap().has_hold_marker();
+            assert_eq!(has_marker, key == "hold", "{key}");
+            let (result, expected) = (&results[index], client.get(key).await.unwrap());
+            assert_eq!((&result.value, result.version), (&expected.value, expected.version));
         }
+    }
+}
+
+/// An expected failure: `Lifetime::Hold` needs a deadline, which the result of a transaction lacks.
+#[tokio::test]
+#[should_panic(expected = "get_many reports no hold")]
+async fn get_many_reports_a_hold() {
+    let cluster = crate::common::start_cluster(1).await;
+    let client = crate::common::connect_client(&cluster, None).await;
+    create_hold_with_uuid(&client, "hold").await;
+    assert!(client.get("hold").await.unwrap().lifetime.is_hold());
+    let results = client.get_many(["hold", "hold/leg"]).await.unwrap();
+    assert!(results[0].lifetime.is_hold(), "get_many reports no hold");
+}
+
+#[tokio::test]
+async fn get_many_reports_no_deadline_of_another_version_of_a_hold() {
+    let cluster = crate::common::start_cluster(3).await;
+    let client = crate::common::connect_client(&cluster, None).await;
+    let find_unix_ms = |result: &epochkv_client::ReadResult| {
+        result.lifetime.find_deadline().map(|deadline| deadline.unix_ms)
+    };
+    create_hold_with_uuid(&client, "hold").await;
+    let is_confirmed = std::cell::Cell::new(false);
+    let extend_and_confirm = async {
+        let mut states = vec![client.get("hold").await.unwrap()];
+        for ttl_s in 700..730 {
+            client.extend_hold("hold", HOLD_ID, Duration::from_secs(ttl_s)).await.unwrap();
+            states.push(client.get("hold").await.unwrap());
+        }
+        client.confirm_hold("hold", HOLD_ID).await.unwrap();
+        is_confirmed.set(true);
+        states.push(client.get("hold").await.unwrap());
+        states
+    };
+    let read_until_confirmed = async |_| {
+        let mut results = Vec::new();
+        while !is_confirmed.get() {
+            results.push(client.get_many(["hold", "hold/leg"]).await.unwrap().remove(0));
+        }
+        results
+    };
+    let (results, states) =
+        tokio::join!(join_all((0..4).map(read_until_confirmed)), extend_and_confirm);
+    for result in results.concat() {
+        let expected = states.iter().rfind(|state| state.version <= result.version).unwrap();
+        assert_eq!(result.value, expected.value);
+        let is_right = [None, find_unix_ms(expected)].contains(&find_unix_ms(&result));
+        assert!(is_right, "get_many returns {result:?}, expected {expected:?}");
     }
 }
 

@@ -100,7 +100,7 @@ async fn create_hold(client: &Client, hold_id: &'static str) {
     assert_eq!(result.unwrap().status, WriteStatus::Applied);
 }
 
-/// An expected failure: no result of version 5 marks a hold. `get_many_reports_a_hold` is the control.
+/// An expected failure: no result of version 5 marks a hold. `read_only_transaction_marks_a_hold` is the control.
 #[tokio::test]
 #[should_panic(expected = "get_many reports no hold")]
 async fn get_many_at_version_5_reports_a_hold() {
@@ -108,6 +108,6 @@ async fn get_many_at_version_5_reports_a_hold() {
     let client = connect_client(&cluster, None).await;
     create_hold(&client, "id").await;
     assert!(client.get("hold").await.unwrap().lifetime.is_hold());
-    let results = client.get_many(["hold", "leg"]).await.unwrap();
-    assert!(results[0].lifetime.is_hold(), "get_many reports no hold");
+    let operations = client.transact().get("hold").get("leg").await.unwrap().operations;
+    assert!(operations[0].find_exact().unwrap().has_hold_marker(), "get_many reports no hold");
 }

@@ -22,7 +22,7 @@ pub enum DataCommand {
     /// Print a key's value, or the values of several keys at one instant
     ///
     /// The exit status is 1 if any key is absent. With several keys the JSON is that of `txn`. With one key that
-    /// expires, and for each hold, it also has `ttl_ms`, `expires_at` and `is_hold`.
+    /// expires, it also has `ttl_ms`, `expires_at` and `is_hold`.
     Get(read::GetArguments),
     /// Store a value
     Put(write::PutArguments),
