@@ -1,6 +1,6 @@
 //! The rollback of stores from different moments, against a serial execution.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use epochkv_kv::*;
@@ -136,6 +136,31 @@ fn may_be_void(history: &History, bounds: &[(usize, usize)], key: u8, index: usi
         })
 }
 
+/// Returns the indexes of the requests that follow a possibly void attempt on one of its keys, directly or through other
+/// requests. A salvage evaluates them without that attempt, so their statuses can differ from those in `history`.
+fn find_dependents_of_void_attempts(
+    requests: &[Request],
+    history: &History,
+    bounds: &[(usize, usize)],
+) -> BTreeSet<usize> {
+    let (mut dependent_indexes, mut affected_keys) = (BTreeSet::new(), BTreeSet::<u8>::new());
+    for (index, Request { deltas, .. }) in requests.iter().enumerate() {
+        let is_dependent = deltas.keys().any(|key| affected_keys.contains(key));
+        let is_void = deltas.keys().any(|&key| {
+            let prefix = &history.logs[key as usize][..bounds[key as usize].1];
+            prefix.iter().any(|item| item.1 == Some(index))
+                && may_be_void(history, bounds, key, index)
+        });
+        if is_dependent {
+            dependent_indexes.insert(index);
+        }
+        if is_dependent || is_void {
+            affected_keys.extend(deltas.keys());
+        }
+    }
+    dependent_indexes
+}
+
 fn generate_requests() -> impl Strategy<Value = Vec<Request>> {
     let request = (btree_map(0..KEY_COUNT, -3..6i64, 1..4), vec(0..KEY_COUNT, 0..3));
     vec(request.prop_map(|(deltas, settling_keys)| Request { deltas, settling_keys }), 1..20)
@@ -161,11 +186,7 @@ proptest! {
         };
         items.retain(|item| !rollback.is_discarded_item(item));
         let (values, records) = read_result(items, &rollback.effects);
-        // A request after a void attempt is evaluated without that attempt.
-        let first_void_index = (0..).zip(&bounds).flat_map(|(key, &(_, end))| {
-            let indexes = history.logs[key as usize][..end].iter().filter_map(|&(_, index)| index);
-            Vec::from_iter(indexes.filter(|&index| may_be_void(&history, &bounds, key, index)))
-        }).min().unwrap_or(usize::MAX);
+        let dependent_indexes = find_dependents_of_void_attempts(&requests, &history, &bounds);
         for (key, &(_, end)) in (0..).zip(&bounds) {
             let indexes = history.logs[key as usize][..end].iter().filter_map(|&(_, index)| index);
             let is_kept = |index| records.contains_key(&(index, key));
@@ -180,7 +201,7 @@ proptest! {
             let mut value = 0;
             for index in indexes.filter(|&index| is_kept(index)) {
                 let is_applied = records[&(index, key)];
-                prop_assert!(index > first_void_index || is_applied == history.are_applied[index]);
+                prop_assert!(dependent_indexes.contains(&index) || is_applied == history.are_applied[index]);
                 if is_applied {
                     let is_whole = requests[index].deltas.keys().all(|&key| records.get(&(index, key)) == Some(&true));
                     prop_assert!(is_whole, "request {index} is partial");
