@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 106 rows, 99 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 108 rows, 101 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -15,6 +15,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A restart after a forward step, below version 6 | `duration_at_version_5_keeps_its_time_through_a_forward_step_and_a_restart` |
 | A suspension after a forward step | `suspension_of_the_only_running_node_and_an_equal_backward_step_give_no_wrong_remaining_time` |
 | A missed step beside suspended peers | `missed_step_changes_no_later_key_after_a_suspension_and_a_restart_of_the_peers` |
+| The Rust client's `get_many` of a hold | `get_many_reports_a_hold` |
 | `get_many` of a hold below version 6 | `get_many_at_version_5_reports_a_hold` |
 | A resolve of a script from below version 6 | `resolve_omits_the_encoded_lifetime_in_a_record_of_version_5` |
 | A backup, cursor or directory from below version 6 | `series_of_version_5_refuses_a_renamed_copy`, `cursor_of_version_5_expires_at_a_return_to_disk_snapshots` |
@@ -47,6 +48,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | An overdue hold beside a stalled leg | `overdue_hold_returns_the_unit_of_an_available_leg_beside_a_stalled_one` |
 | Two releases with one ID | `two_holds_on_one_counter_are_released_with_one_request_id` |
 | A retry after a hold's UUID in mixed case | `confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case` |
+| A mismatch with a hold's UUID over slow links | `mismatch_with_the_uuid_of_a_hold_is_answered_within_the_request_timeout` |
 | Deadlines while the clocks differ by over 15 s | `bare_majority_sets_a_deadline_beside_a_clock_that_is_20_s_behind` |
 | **Redis and other clients** | |
 | A mistyped `cluster_name` | `client_connects_beside_an_endpoint_with_a_mistyped_name` |

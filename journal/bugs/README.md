@@ -56,6 +56,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [A resent write without a request ID applies again](clients/resent-write-without-id.md) | In the fault model |
 | A | [After `fork()`, the Python client returned another process's response](clients/python-fork-swaps-responses.md) | Fixed |
 | A | [The Python client failed valid requests as invalid](clients/python-valid-requests-called-invalid.md) | Fixed |
+| A | [The Rust client's `get_many` reports a deadline that the hold never had](clients/get-many-reports-wrong-hold-deadline.md) | Fixed |
 | B | [A Python client that was created before `fork()` hung or failed in the child](clients/python-unused-client-after-fork.md) | Fixed |
 | B | [A child's new Python client crashed its parent, and an inherited scan hung](clients/python-fork-crashes-parent.md) | Fixed |
 | B | [A large directory locked out the Rust client and the command line](clients/directory-too-large.md) | Partly fixed at 0.3.0 |
@@ -86,7 +87,7 @@ A state "at 0.3.0" has not been updated since that release;
 | C | [Writes ran past their timeout](clients/write-exceeds-timeout.md) | Fixed |
 | C | [`--endpoints "a:1, b:2"` was refused](clients/endpoints-with-spaces.md) | Fixed |
 | C | [`AsyncClient` timed out its own large writes](clients/async-client-has-no-size-limit.md) | Fixed |
-| C | [`get_many` reports a hold as a plain key](clients/get-many-reports-no-hold.md) | Fixed at cluster version 6 |
+| C | [`get_many` reports a hold as a plain key](clients/get-many-reports-no-hold.md) | Partly fixed: for Python and gRPC at cluster version 6 |
 
 ## cluster-identity
 
@@ -483,6 +484,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [In a salvage, one damaged directory overrode an intact majority](salvage/salvage-remnant-outranks-majority.md) | Partly fixed at 0.3.0 |
 | A | [One start of the damaged node made a salvage drop all skipped writes](salvage/salvage-saved-remnant.md) | Fixed |
 | A | [One uncommitted command made a salvage drop the skipped writes of its key](salvage/salvage-uncommitted-tail.md) | Fixed |
+| A | [The rollback of a salvage applies a transaction that was answered as aborted, and does not name its keys](salvage/salvage-rollback-applies-aborted-transaction.md) | Partly fixed: the report names the keys, and the backup still has the write |
 | A | [`salvage` accepted an older copy from before a split](salvage/salvage-older-copy-across-split.md) | Fixed |
 | A | [`salvage` applied a logged retry a second time](salvage/salvage-replays-retry.md) | Partly fixed at 0.3.0 |
 | A | [`salvage` called a range complete although a given log showed a later commit](salvage/salvage-ignores-lost-replica.md) | Fixed |
@@ -598,6 +600,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |
 | B | [While a minority was down, its regions lost over half of their conditional transactions](transactions/key-limit-starves-origins.md) | Fixed after 0.4.0 |
 | C | [A burst of transactions that check one common key took several round trips](transactions/key-limit-delays-common-check.md) | Fixed after 0.4.0 |
+| C | [A mismatched transaction with a hold's UUID exceeds `request_timeout_ms`](transactions/hold-mismatch-exceeds-request-timeout.md) | Open |
 | C | [A retry with the hold's UUID in another case gets `id_mismatch`](transactions/retry-with-other-case-of-hold-id.md) | Fixed unless the first attempt had a mixed case |
 | C | [A sell-out with cancellations delays bookings for seconds if votes travel slowly](transactions/sell-out-with-slow-votes-delays-bookings.md) | Open |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |

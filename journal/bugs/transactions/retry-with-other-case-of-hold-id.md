@@ -21,4 +21,4 @@ Each submission is a retry that the client could have sent, so no replica, recor
 - Class: C
 - State: Fixed unless the first attempt had a mixed case
 - Test: `change_of_a_hold_is_retried_with_its_uuid_in_another_case`; `confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case` is the expected failure
-- Cost of the fix: A true mismatch on a hold takes up to two further submissions, each with its own request timeout in a transaction
+- Cost of the fix: A true mismatch on a hold takes up to two further submissions, each with [its own request timeout](hold-mismatch-exceeds-request-timeout.md) in a transaction

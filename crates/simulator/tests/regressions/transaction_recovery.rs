@@ -524,3 +524,49 @@ fn overdue_hold_returns_its_units_in_two_ranges() {
 fn overdue_hold_returns_the_unit_of_an_available_leg_beside_a_stalled_one() {
     assert_overdue_hold_returns_the_unit_of_an_available_leg(true);
 }
+
+/// Reuses the request ID of a confirmation of `hold_id` for another transaction, over links with a delay of 800 ms each way.
+/// Requires an answer within `request_timeout_ms`, which is 4,000.
+fn assert_mismatch_is_answered_within_the_request_timeout(hold_id: &'static str) {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let origin = NodeId(cluster.leg_nodes[0]);
+    let create_confirmation = |delta| {
+        let confirmation = epochkv_kv::LifetimeOperation::ConfirmHold { hold_id: hold_id.into() };
+        let operations = [
+            ("z-hold", Operation::Lifetime(confirmation.into())),
+            (RECORD, create_addition(delta)),
+        ];
+        Request::Transaction(create_transaction("id", operations))
+    };
+    let delay_links = |time_ms, delay_us| -> Script {
+        let links = (cluster.record_nodes.iter())
+            .flat_map(|&node| [(origin, NodeId(node)), (NodeId(node), origin)]);
+        links
+            .flat_map(|(from, to)| create_script(time_ms, Action::DelayLink(from, to, delay_us)))
+            .collect()
+    };
+    let report = run_passing_scenario(cluster.create_scenario(&[
+        create_script(BOOKING_MS, Action::SendOnce(origin, create_confirmation(1))),
+        delay_links(BOOKING_MS + 3_000, 800_000),
+        create_script(BOOKING_MS + 8_000, Action::SendMeasured(origin, create_confirmation(2))),
+        delay_links(BOOKING_MS + 18_000, 0),
+    ]));
+    let latency_ms = find_max_latency_ms(&report, BOOKING_MS + 8_000);
+    assert!(latency_ms <= 4_300, "latency_ms {latency_ms} exceeds the request timeout");
+    let response = report.scripted_responses.last().unwrap();
+    let is_mismatch = matches!(response, Some(Response::Transaction(result)) if result.status == TransactionStatus::IdMismatch);
+    assert!(is_mismatch, "expected IdMismatch: {response:?}");
+}
+
+/// The control of the next test.
+#[test]
+fn mismatch_with_a_plain_hold_id_is_answered_within_the_request_timeout() {
+    assert_mismatch_is_answered_within_the_request_timeout("plain-id");
+}
+
+/// An expected failure: each of the three letter cases gets its own request timeout.
+#[test]
+#[should_panic(expected = "exceeds the request timeout")]
+fn mismatch_with_the_uuid_of_a_hold_is_answered_within_the_request_timeout() {
+    assert_mismatch_is_answered_within_the_request_timeout("6F1c2a9e-3b7d-4c58-9a10-d2e4f6a8b0c1");
+}
