@@ -58,3 +58,21 @@ No safety check failed. **Two seeds of `transaction-recovery` fail a liveness ch
 
 With fat LTO, a seed takes 0.10 s in `slow-opening`, 0.11 s in `local-reads`, 0.17 s in `transaction-recovery` and `transaction-order`,
 0.47 s in `transaction-faults` and `local-read-faults`, and 0.14 to 0.33 s in the other families. Each figure is the mean of 100 or 200 seeds.
+
+## 100,000 seeds on the code of 0.5.0
+
+The seeds start at 70,000,000. `cargo run --profile simulation -p epochkv-simulator -- --family FAMILY --seed SEED --trace` replays one.
+The failures were traced from the code and the traces alone, without a changed build. None is fixed, and no check was changed.
+
+| Seed | Failure | Finding | Verdict |
+|---|---|---|---|
+| 70003419 of `transactions` | History | A delta lacks the record of an expired ID; see below. | Wrong check |
+| 70000564, 70000940 and 70002118 of `holds` | Panic | The history checker panics in `with_hold_result`. Each trace has a release that fails with `Overflow` on leg 0, as [the guide](../docs/guide/holds.md) allows. The checker gives a release no steps for its legs, and indexes one. **So the transactions of these histories are unchecked.** | Bug of the checker |
+| 70000940 of `holds` | Seen in the trace | [A retry of that release is answered as expired](bugs/transactions/retried-release-after-overflow.md). | New product bug |
+| 70003612 of `transactions` | Liveness | [Three keys stay stalled on one node](bugs/transactions/coordinator-stalls-keys-after-damage.md) for the last 35 s, after a majority's files were damaged. The cause is unknown. The search for a serial order is undecided. | New product bug |
+| 70003855 of `transactions` | Liveness | [A transaction as large as `max_pending_bytes`](bugs/transactions/small-limits-void-attempts.md) ends as unknown in every retry. The history is serializable. | The trigger of a known issue, with a worse symptom |
+| 70002997 of `holds` | Links | Node 8 opens one link to node 5 without a reason, about 0.4 s after an outage of its links has ended. The trace does not show the frame. | Unknown. It costs one link. |
+
+**The missing record of 70003419.** Its ID expires at second 1,800,000,002, and all copies of the last two snapshots have the horizon 1,800,000,003. The earlier copy, from node 6, has removed its records up to that horizon.
+The later one, from node 7, still has the record, because each replica removes expired records at its own time. The record's stamp is older than the delta, so `check_delta` finds it in neither. That check should ignore expired records.
+By the code, a restored cluster cannot execute the ID again: a backup has the expired IDs of its copy's horizon, and a restore raises the expiry floor and adopts them. No restore of this seed was run.

@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 108 rows, 101 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 110 rows, 101 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -46,7 +46,9 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A small `max_pending_bytes` | `small_max_pending_bytes_admits_as_many_large_values_in_transactions` |
 | A backup above 70% of the capacity | `further_pause_releases_no_deferred_drain_early` |
 | An overdue hold beside a stalled leg | `overdue_hold_returns_the_unit_of_an_available_leg_beside_a_stalled_one` |
+| Stalled keys after a majority's damage | **None**. [Seed 70003612 of `transactions`](bugs/transactions/coordinator-stalls-keys-after-damage.md) fails. |
 | Two releases with one ID | `two_holds_on_one_counter_are_released_with_one_request_id` |
+| A retried release after an overflow | **None**. [The trace of seed 70000940 of `holds`](bugs/transactions/retried-release-after-overflow.md) shows it. |
 | A retry after a hold's UUID in mixed case | `confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case` |
 | A mismatch with a hold's UUID over slow links | `mismatch_with_the_uuid_of_a_hold_is_answered_within_the_request_timeout` |
 | Deadlines while the clocks differ by over 15 s | `bare_majority_sets_a_deadline_beside_a_clock_that_is_20_s_behind` |

@@ -597,10 +597,12 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [The loss of a region under peak bookings fails requests in every region](transactions/region-loss-near-a-hot-legs-capacity.md) | Open |
 | B | [The resolve of a transaction ignored the limit on result values](transactions/resolve-exceeds-result-limit.md) | Fixed after 0.4.0 |
 | B | [The retry of a pipeline with large stored results never executed on a busy key](transactions/pipeline-retry-exceeds-max-reservation.md) | Fixed after 0.4.0 |
+| B | [Three keys stay stalled on one node after the loss of a majority](transactions/coordinator-stalls-keys-after-damage.md) | Open |
 | B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |
 | B | [While a minority was down, its regions lost over half of their conditional transactions](transactions/key-limit-starves-origins.md) | Fixed after 0.4.0 |
 | C | [A burst of transactions that check one common key took several round trips](transactions/key-limit-delays-common-check.md) | Fixed after 0.4.0 |
 | C | [A mismatched transaction with a hold's UUID exceeds `request_timeout_ms`](transactions/hold-mismatch-exceeds-request-timeout.md) | Open |
+| C | [A retry of a release that failed with an overflow is answered as expired](transactions/retried-release-after-overflow.md) | Open |
 | C | [A retry with the hold's UUID in another case gets `id_mismatch`](transactions/retry-with-other-case-of-hold-id.md) | Fixed unless the first attempt had a mixed case |
 | C | [A sell-out with cancellations delays bookings for seconds if votes travel slowly](transactions/sell-out-with-slow-votes-delays-bookings.md) | Open |
 | C | [A transaction's answer lacked the result of a delete](transactions/vote-before-found-record.md) | Fixed |

@@ -13,6 +13,9 @@ On five nodes, where each origin is its own proposer, transactions of such large
 
 **Cause.** Each proposer admits its part by itself. One refused part voids the attempt, whose other parts still take their room. The origin's windows follow the processing delay, and not these limits.
 
+**One transaction alone.** In seed 70003855 of `transactions`, a transaction of about 32 kB that returns four previous values meets `max_pending_bytes` 32,104 and `max_link_buffer_bytes` 16,009. Twelve retries in a row end as unknown on an otherwise idle cluster.
+Reports with values are discarded throughout (`report_discarded`), and attempts are replaced. Probably the transaction's own parts fill the links, so that its reports never have room. That is a guess, and it would be another cause than the above.
+
 **Not tried.** A window could shrink at each refusal as overloaded. That also changes the behavior with the default limits, which do not show this bug.
 
 ## Record
