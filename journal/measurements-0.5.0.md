@@ -49,3 +49,38 @@ A round took 110 to 112 s. Withheld: 104, 9 and 2 for `700165aa`; 60, 23 and 14 
 | | 0.4.0 | 207/367/619, 202/361/603, 203/369/623 | 5/109/446, 4/104/430, 4/107/456 | 19.4, 19.8, 20.1 |
 
 Bookings take 20 to 24% fewer cores. Their p99 is 10 to 28 ms higher by the medians, and the worst second of 40,000 bookings/s is about 120 ms higher. That phase starts with a step from no bookings; the second was not identified.
+
+## Series 3: the final product code against 0.4.0
+
+Both builds have 16 code generation units. A round took 163 to 164 s. Withheld: 20, 11 and 45 for the final product code; 32, 39 and 105 for 0.4.0.
+So 0.4.0 lost more CPU time in every round, which may explain a part of its higher p99 in the multi-leg opening. "Lag" is the generator's p99, which is part of the latency.
+
+| Phase | Build | Write | Read | Failed requests | Cores | Lag |
+|---|---|---|---|---|---|---|
+| The single-key opening | Final | 203/240/244, 203/241/247, 212/251/258 | 198/229/231, 198/229/232, 200/234/238 | 0 | 13.3, 12.6, 13.3 | 3, 2, 4 |
+| | 0.4.0 | 206/262/306, 205/242/244, 213/252/258 | 195/241/293, 195/227/230, 197/233/238 | 0 | 14.6, 14.6, 14.1 | 8, 3, 5 |
+| The multi-leg opening | Final | 218/302/339, 219/308/467, 222/296/311 | 209/293/333, 210/298/456, 212/283/297 | 0 | 16.9, 16.5, 17.8 | 41, 42, 15 |
+| | 0.4.0 | 230/472/670, 236/375/470, 245/485/841 | 219/433/511, 220/336/440, 227/424/494 | 0 | 20.5, 20.3, 20.1 | 180, 68, 171 |
+| The large switch, five nodes | Final | 299/3410/3561, 292/3286/3433, 297/3473/3687 | 292/3643/3821, 292/3597/3796, 294/3817/4071 | 0 | 1.5, 1.3, 1.4 | 1, 1, 2 |
+| | 0.4.0 | 296/3206/3365, 290/3197/3338, 291/3389/3534 | 291/3416/3536, 290/3418/3544, 290/3614/3786 | 0 | 1.6, 1.6, 1.6 | 1 |
+| The large switch with bookings, five nodes | Final | 323/3450/3713, 325/3463/3657, 326/3521/3664 | 295/3373/3551, 295/3499/3684, 295/3590/3773 | 0 | 2.3, 2.2, 2.2 | 1, 2, 2 |
+| | 0.4.0 | 306/inf/inf, 310/3492/4758, 308/inf/inf | 291/3441/3579, 293/3440/3659, 292/3435/3619 | 4,584, 13, 2,021 | 2.2, 2.4, 2.4 | 1, 1, 2 |
+
+The multi-leg opening's bookings alone had a p50/p99 of 254/325, 254/334 and 259/317, against 271/608, 273/426 and 292/643 in 0.4.0. No range switched in an opening, and each large switch had 16 or 17 switches.
+
+| Write p50/p99 in the single-key opening | Run | Frankfurt | São Paulo | Singapore | Sydney | Virginia |
+|---|---|---|---|---|---|---|
+| Final | 1 | 198/214 | 223/240 | 199/243 | 219/243 | 136/189 |
+| | 2 | 197/217 | 222/242 | 198/244 | 220/243 | 135/191 |
+| | 3 | 204/228 | 229/253 | 206/253 | 226/255 | 142/202 |
+| 0.4.0 | 1 | 198/255 | 223/279 | 200/256 | 219/273 | 135/199 |
+| | 2 | 199/214 | 224/240 | 201/244 | 221/245 | 136/191 |
+| | 3 | 206/227 | 231/255 | 208/254 | 228/255 | 144/202 |
+
+By the medians, the single-key opening takes 9% fewer cores, and the multi-leg opening 17% fewer. The single-key p99 of the two builds overlap.
+The costs that show here: the opening's read p50 is 3 ms higher. In the large switch, the single-key write p99 is 84 to 204 ms higher in each round, the read p99 179 to 227 ms, and the bookings' p50 15 to 18 ms.
+
+## Not measured
+
+The time ran out before a series against the baseline, `d159a88`. Its figures remain those of [0.4.0's series 4](measurements-0.4.0.md), from another machine.
+The bytes between regions, the mass expiry, the feed, the backup, rates above the peak on one machine and the other stores were not measured again.
