@@ -45,6 +45,8 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A small `max_range_backlog` | `small_max_range_backlog_admits_as_many_keys_in_transactions` |
 | A small `max_pending_bytes` | `small_max_pending_bytes_admits_as_many_large_values_in_transactions` |
 | A backup above 70% of the capacity | `further_pause_releases_no_deferred_drain_early` |
+| A block that spreads through dependent transactions | `stalled_key_does_not_block_the_other_keys_of_transactions_right_after_its_stall` |
+| An expiry at a counter's limit | `expired_hold_keeps_the_units_that_would_overflow` |
 | An overdue hold beside a stalled leg | `overdue_hold_returns_the_unit_of_an_available_leg_beside_a_stalled_one` |
 | Stalled keys after a majority's damage | **None**. [Seed 70003612 of `transactions`](bugs/transactions/coordinator-stalls-keys-after-damage.md) fails. |
 | Two releases with one ID | `two_holds_on_one_counter_are_released_with_one_request_id` |
@@ -105,6 +107,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | No room for remnants or a rebuild | `tools/remnants_need_disk_space.py` |
 | Deletes without room for a snapshot | `deletes_leave_space_for_the_log_of_a_full_disk_without_room_for_a_snapshot` |
 | Under 4 kB free per replica | `all_ranges_serve_beside_a_full_member_with_500_free_bytes_per_replica` |
+| A default bound above the node's memory | **None**. [No run has reached it](power-and-packet-loss.md#memory-limits). |
 | A needed node that returns far behind | `core/returning_node_exceeds_data_limit.py`, `node_that_cannot_execute_a_split_stays_within_its_bound_while_it_copies_the_parts` |
 | A region's only node is full or slow | `only_node_of_a_region_is_replaced_if_it_stays_full`, `only_node_of_a_region_is_replaced_if_it_stays_slow` |
 | A repair beside a slow own copy | `repair_does_not_fill_a_target_whose_own_copy_barely_progresses` |

@@ -58,12 +58,11 @@ fn backlog_of_conditional_puts_ends_with_its_burst_and_the_excess_is_refused_def
 }
 
 /// A booking stalls on `LEG`. Each later transaction writes `LEG` and a key of its own, which is then read.
-#[test]
-fn stalled_key_does_not_block_the_other_keys_of_later_transactions() {
+fn assert_stall_blocks_no_other_key(first_delay_ms: u64) {
     let cluster = Cluster::new(PinnedProtocol::Timestamp);
     let node = cluster.leg_nodes[0];
     let format_key = |time_ms| format!("b/{time_ms}");
-    let times_ms = (BOOKING_MS + 600..BOOKING_MS + 1_900).step_by(100);
+    let times_ms = (BOOKING_MS + first_delay_ms..BOOKING_MS + 1_900).step_by(100);
     let writes = times_ms.clone().map(|time_ms| {
         write_keys(
             time_ms * 1000,
@@ -84,6 +83,18 @@ fn stalled_key_does_not_block_the_other_keys_of_later_transactions() {
     let latency_ms = find_max_latency_ms(&report, BOOKING_MS + 3_000);
     assert!(latency_ms < 500, "Liveness at the end: latency_ms {latency_ms}");
     assert_ne!(report.load_counters.get_count("key_stalled"), 0);
+}
+
+#[test]
+fn stalled_key_does_not_block_the_other_keys_of_later_transactions() {
+    assert_stall_blocks_no_other_key(600);
+}
+
+/// A known issue: these transactions enter the queue of `LEG` before its outcome is overdue.
+#[test]
+#[should_panic(expected = "latency_ms")]
+fn stalled_key_does_not_block_the_other_keys_of_transactions_right_after_its_stall() {
+    assert_stall_blocks_no_other_key(100);
 }
 
 /// Sends 280 transactions, each with the operations for its index. Their parts enter the queues before an outcome is
