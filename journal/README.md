@@ -11,7 +11,7 @@ Each bug has [an entry](bugs/README.md), with its fix's cost. [The record of the
 | Group | Fixed | Open after an attempt | Not tried |
 |---|---|---|---|
 | Backups, restores and salvage | All 7 known ones, and 13 new ones, among them [a salvage that applied an aborted transaction](bugs/salvage/salvage-applies-aborted-transaction.md). The merge of request records has unit tests only; its seeds were not replayed. | [A salvage of different moments](bugs/salvage/salvage-splits-transactions.md) is refused, but keeps partial transactions under `--accept-data-loss`. [No general repair exists](one-history.md); [a rollback](salvage-rollback.md) lost more acknowledged writes, and is off by default. [A restore on a link that slows](bugs/backups/restore-fails-when-link-slows.md). | Series and cursors wholly below version 6 |
-| Deadlines | The 5 known rows, apart from the cases beside them; 21 new ones | Wrong remaining times, each with a suspension: [right after it](bugs/expiry/condition-compares-early-deadline.md), [with a step during it](bugs/expiry/suspension-after-step-gives-wrong-time.md), and [beside a node that missed a step](bugs/expiry/missed-step-applied-to-later-keys.md) (regression). Late expiry: [a copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md), [a write just before a step](bugs/expiry/step-after-write-expires-late.md), and [some reverted backward steps](bugs/expiry/reverted-backward-step-delays-expiry.md) (both regressions). Refusals: [the first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md), and [a reboot after a step or suspension](bugs/expiry/reboot-after-suspension-refuses-reads.md) (both regressions). | Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md) (regression; analysed, with no code) |
+| Deadlines | The 5 known rows, apart from the cases beside them; 21 new ones | Early expiry after [a step while most nodes are down](bugs/expiry/step-while-majority-is-down.md). Wrong remaining times, each with a suspension: [right after it](bugs/expiry/condition-compares-early-deadline.md), [with a step during it](bugs/expiry/suspension-after-step-gives-wrong-time.md), and [beside a node that missed a step](bugs/expiry/missed-step-applied-to-later-keys.md) (regression). Late expiry: [a copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md), [a write just before a step](bugs/expiry/step-after-write-expires-late.md), and [some reverted backward steps](bugs/expiry/reverted-backward-step-delays-expiry.md) (both regressions). Refusals: [the first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md), and [a reboot after a step or suspension](bugs/expiry/reboot-after-suspension-refuses-reads.md) (both regressions). | Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md) (regression; analysed, with no code) |
 | Scripts and `MULTI` | All 6 known ones, and 3 new ones | [A failed `WATCH` of redis-py 4](bugs/redis/failed-watch-aborts-later-transaction.md) | |
 | Scripts under `ONCE` | All 7 known ones, and 4 new ones, with [`EXECABORT` under differing settings](bugs/redis/resent-exec-gets-execabort.md) | A `TTL`'s bytes in records from below version 6, which cannot be told from a value | |
 | Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 15 new ones | Double execution by go-redis: [before 9](bugs/redis/go-redis-resends-long-pipeline.md), [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md), and [in an upload of over 3 s](bugs/redis/go-redis-long-upload-resent.md). Three further guards [broke other clients](bugs/redis/lower-case-guard-breaks-other-clients.md) or [caused resends](bugs/redis/go-redis-withheld-replies-cause-resend.md), and were undone. The remaining guard refuses one configuration of ioredis, and [go-redis's `FullDuplex`](bugs/redis/go-redis-full-duplex-refused.md) (regressions). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md). [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md). Slow [scans](bugs/clients/slow-scan-of-several-nodes-times-out.md) and [uploads](bugs/clients/slow-upload-hedges-exceed-timeout.md) on several nodes. | [go-redis in one region behind a slow link](bugs/redis/go-redis-guard-resets-in-one-region.md) (double execution; analysed, with no code) |

@@ -192,6 +192,46 @@ fn late_measurement_during_a_forward_step_delays_no_expiry_after_copies() {
     assert_change_time(&run_script(LEADER, &script), None, 60_000..60_900);
 }
 
+/// Nodes 1 to 4 are down while all clocks step by `step_ms`. Nodes 1 and 2 restart `interval_ms` after the others, at 16 s.
+fn assert_end_after_outage_of_majority(step_ms: i64, interval_ms: u64, faults: Script) {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(30_000)),
+        inject_fault(9_000, &[3, 4], NodeFault::Kill, 7_000 - interval_ms),
+        inject_fault(9_000, &[1, 2], NodeFault::Kill, 7_000),
+        set_wall_offsets(10_000, 1..=5, step_ms),
+        faults,
+        poll_key("lock", 30_000..38_000),
+    ];
+    assert_change_time(&run_script(LEADER, &script), None, 35_000..36_500);
+}
+
+/// A known issue: the survivor reports no step while it waits for a sign of a suspension.
+#[test]
+#[should_panic(expected = "the change is outside")]
+fn duration_keeps_its_time_through_a_forward_step_while_a_majority_is_down() {
+    for interval_ms in [500, 1_000, 1_500, 3_000] {
+        assert_end_after_outage_of_majority(60_000, interval_ms, Vec::new());
+    }
+}
+
+fn isolate_survivor() -> Script {
+    [cut_links(9_000, &[5], &[1, 2, 3, 4], 17_000), cut_links(9_000, &[1, 2, 3, 4], &[5], 17_000)]
+        .concat()
+}
+
+/// The control of the next test.
+#[test]
+fn duration_keeps_its_time_through_a_restart_of_a_majority_without_the_survivors() {
+    assert_end_after_outage_of_majority(0, 0, isolate_survivor());
+}
+
+/// A known issue: the restarted majority confirms the expiry before it learns of the step.
+#[test]
+#[should_panic(expected = "the change is outside")]
+fn duration_keeps_its_time_through_a_forward_step_that_only_unreachable_survivors_have_seen() {
+    assert_end_after_outage_of_majority(60_000, 0, isolate_survivor());
+}
+
 /// The clocks keep the step, or return while the nodes are down, or return before.
 #[test]
 fn duration_keeps_its_time_through_a_forward_step_and_a_restart_of_all_nodes() {
