@@ -62,12 +62,12 @@ With fat LTO, a seed takes 0.10 s in `slow-opening`, 0.11 s in `local-reads`, 0.
 ## 100,000 seeds on the code of 0.5.0
 
 The seeds start at 70,000,000. `cargo run --profile simulation -p epochkv-simulator -- --family FAMILY --seed SEED --trace` replays one.
-The failures were traced from the code and the traces alone, without a changed build. None is fixed, and no check was changed.
+The failures were traced from the code and the traces alone, without a changed build. Only the checker's panic is fixed, and no other check was changed.
 
 | Seed | Failure | Finding | Verdict |
 |---|---|---|---|
 | 70003419 of `transactions` | History | A delta lacks the record of an expired ID; see below. | Wrong check |
-| 70000564, 70000940 and 70002118 of `holds` | Panic | The history checker panics in `with_hold_result`. Each trace has a release that fails with `Overflow` on leg 0, as [the guide](../docs/guide/holds.md) allows. The checker gives a release no steps for its legs, and indexes one. **So the transactions of these histories are unchecked.** | Bug of the checker |
+| 70000564, 70000940 and 70002118 of `holds` | Panic | The history checker panics in `with_hold_result`. Each trace has a release that fails with `Overflow` on leg 0, as [the guide](../docs/guide/holds.md) allows. The checker gives a release no steps for its legs, and indexes one. With [the checker fixed](bugs/tests/checker-panics-on-release-overflow.md), the search finds a serial order for all three. 70000564 and 70002118 pass, and 70000940 fails by the bug of the next row. | Bug of the checker, fixed |
 | 70000940 of `holds` | Seen in the trace | [A retry of that release is answered as expired](bugs/transactions/retried-release-after-overflow.md). | New product bug |
 | 70003612 of `transactions` | Liveness | [Three keys stay stalled on one node](bugs/transactions/coordinator-stalls-keys-after-damage.md) for the last 35 s, after a majority's files were damaged. The cause is unknown. The search for a serial order is undecided. | New product bug |
 | 70003855 of `transactions` | Liveness | [A transaction as large as `max_pending_bytes`](bugs/transactions/small-limits-void-attempts.md) ends as unknown in every retry. The history is serializable. | The trigger of a known issue, with a worse symptom |

@@ -51,7 +51,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | An overdue hold beside a stalled leg | `overdue_hold_returns_the_unit_of_an_available_leg_beside_a_stalled_one` |
 | Stalled keys after a majority's damage | **None**. [Seed 70003612 of `transactions`](bugs/transactions/coordinator-stalls-keys-after-damage.md) fails. |
 | Two releases with one ID | `two_holds_on_one_counter_are_released_with_one_request_id` |
-| A retried release after an overflow | **None**. [The trace of seed 70000940 of `holds`](bugs/transactions/retried-release-after-overflow.md) shows it. |
+| [A retried release after an overflow](bugs/transactions/retried-release-after-overflow.md) | `retried_release_gets_overflow_after_the_hold_has_ended` |
 | A retry after a hold's UUID in mixed case | `confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case` |
 | A mismatch with a hold's UUID over slow links | `mismatch_with_the_uuid_of_a_hold_is_answered_within_the_request_timeout` |
 | Deadlines while the clocks differ by over 15 s | `bare_majority_sets_a_deadline_beside_a_clock_that_is_20_s_behind` |

@@ -574,6 +574,7 @@ A state "at 0.3.0" has not been updated since that release;
 | D | [A test took a forwarded read for a lease read](tests/lease-test-takes-forward-for-lease.md) | Fixed |
 | D | [The audit missed a commit below a majority](tests/audit-misses-a-small-quorum.md) | Fixed |
 | D | [The control of the script for the policy's switches was overloaded itself](tests/control-of-switches-was-overloaded.md) | Fixed |
+| D | [The history checker panicked on a release that failed with an overflow](tests/checker-panics-on-release-overflow.md) | Fixed |
 | D | [The large-switch tests fail on a busy machine](tests/large-switch-tests-intermittent.md) | Fixed |
 | D | [The scripts of the known issues could not fail](tests/known-issue-scripts-cannot-fail.md) | Fixed |
 | D | [The simulator's operator declared an intact disk restored](tests/simulator-recounts-repaired-damage.md) | Fixed |

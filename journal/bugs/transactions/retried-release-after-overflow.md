@@ -14,4 +14,4 @@ the record of a counter. `convert_transaction_result` in `node/src/expiry/holds.
 
 - Class: C
 - State: Open
-- Test: none. `cargo run --profile simulation -p epochkv-simulator -- --family holds --seed 70000940 --trace` shows it in responses 573 and 744.
+- Test: `retried_release_gets_overflow_after_the_hold_has_ended`, an expected failure. `cargo run --profile simulation -p epochkv-simulator -- --family holds --seed 70000940 --trace` shows it in responses 573 and 744.

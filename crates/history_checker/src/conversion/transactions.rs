@@ -166,6 +166,14 @@ impl<'a> TransactionEvent<'a> {
             let condition = if is_absent { Condition::Absent } else { Condition::Present };
             (self.steps[0].action, self.status) =
                 (Action::Check(condition), TransactionStatus::Applied);
+        } else if let (Action::ReleaseHold(_), Some(leg_index)) =
+            (self.steps[0].action, result.failed_leg_index)
+        {
+            // A release has no steps for its legs. The checker rejects an abort with any other status of a leg.
+            self.steps[0].result = match result.status {
+                kv::WriteStatus::Overflow => StepResult::LegOverflow(leg_index),
+                _ => StepResult::Succeeded,
+            };
         } else if self.status == TransactionStatus::Aborted {
             let failed_index = result.failed_leg_index.map_or(0, |index| index as usize + 1);
             self.steps[..failed_index]
@@ -229,5 +237,27 @@ fn convert_operation_result(
         Some(true) => StepResult::Succeeded,
         Some(false) => StepResult::Failed,
         None => StepResult::Unreported,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_leg_of_a_release_is_converted_only_for_an_overflow() {
+        let action = kv::HoldAction::Release { hold_id: "hold".into() };
+        let request = kv::HoldRequest { key: "key".into(), request_id: "id".into(), action };
+        for (status, expected) in [
+            (kv::WriteStatus::Overflow, StepResult::LegOverflow(1)),
+            (kv::WriteStatus::OutOfBounds, StepResult::Succeeded),
+        ] {
+            let result = kv::HoldResult { failed_leg_index: Some(1), ..status.into() };
+            let event = TransactionEvent::from_hold(&request, 0, 1).with_hold_result(&result);
+            assert_eq!(
+                (event.status, event.steps[0].result),
+                (TransactionStatus::Aborted, expected)
+            );
+        }
     }
 }

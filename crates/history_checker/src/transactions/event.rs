@@ -66,6 +66,8 @@ pub enum StepResult {
     Failed,
     /// Its single-key result: [`Outcome::Read`] or [`Outcome::Write`].
     Exact(Outcome),
+    /// A release found its hold, and aborted because the counter of the leg with this index would overflow.
+    LegOverflow(u32),
 }
 
 /// One operation of a transaction, and its result.
@@ -161,8 +163,12 @@ impl StepResult {
             Self::Unreported => None,
             Self::Failed => Some(false),
             Self::Exact(Outcome::Write(result)) => Some(result.status == crate::Status::Applied),
-            Self::Succeeded | Self::Exact(_) => Some(true),
+            Self::Succeeded | Self::Exact(_) | Self::LegOverflow(_) => Some(true),
         }
+    }
+
+    pub(crate) fn is_leg_overflow(self) -> bool {
+        matches!(self, Self::LegOverflow(_))
     }
 }
 

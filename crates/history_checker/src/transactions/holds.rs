@@ -20,10 +20,15 @@ struct Hold {
     deadlines: Vec<(usize, i64)>,
     /// The confirmations and releases.
     endings: Vec<usize>,
+    /// The releases that aborted by an overflow, each with the index of its leg.
+    overflows: Vec<(usize, usize)>,
 }
 
-/// Returns whether `request` may have changed a hold or a deadline.
+/// Returns whether `request` may have changed a hold or a deadline, or is a release that lacks its failed leg.
 pub(super) fn changes_lifetime(request: &Request) -> bool {
+    if request.steps.iter().any(|step| step.result.is_leg_overflow()) {
+        return true;
+    }
     request.header.status != TransactionStatus::Aborted
         && request.steps.iter().any(|step| {
             !matches!(step.action, Action::Plain(_) | Action::Check(_) | Action::CheckDeadline)
@@ -82,6 +87,23 @@ pub(super) fn expand_holds(
                 steps.splice(position..position, returns.iter().copied());
             }
         }
+        for &(index, leg_index) in &hold.overflows {
+            if leg_index < returns.len() {
+                requests[index].steps.extend(list_overflow_steps(&returns, leg_index));
+            } else if hold.creations.len() <= 1 {
+                let leg_count = returns.len();
+                let explanation = format!(
+                    "a release of hold {hold_id:x} failed on leg_index {leg_index}, but leg_count is {leg_count}"
+                );
+                let headers = [requests[index].header];
+                violations.push(Violation::from_lines(
+                    key,
+                    ViolationKind::Hold,
+                    &explanation,
+                    headers,
+                ));
+            }
+        }
         if applied.is_empty() && !hold.creations.is_empty() {
             returns.push(release);
             let header = create_expiry_header(&hold, requests, options);
@@ -102,7 +124,13 @@ fn index_holds<'a>(requests: &[Request<'a>]) -> BTreeMap<(&'a [u8], u64), Hold> 
                         .extend(matches!(step.action, Action::CreateHold { .. }).then_some(index));
                 }
                 Action::ConfirmHold(hold_id) | Action::ReleaseHold(hold_id) => {
-                    holds.entry((step.key, hold_id)).or_default().endings.push(index);
+                    let hold = holds.entry((step.key, hold_id)).or_default();
+                    match step.result {
+                        StepResult::LegOverflow(leg_index) => {
+                            hold.overflows.push((index, leg_index as usize))
+                        }
+                        _ => hold.endings.push(index),
+                    }
                 }
                 _ => {}
             }
@@ -130,6 +158,16 @@ fn list_returns<'a>(creation: &Request<'a>) -> Vec<Step<'a>> {
         _ => None,
     };
     creation.steps.iter().filter_map(create_return).collect()
+}
+
+/// Returns the operations on the legs of a release in which `returns[leg_index]` overflows. A successful add of 0 precedes
+/// that one, so that an absent key or a value that is no counter does not explain its failure.
+fn list_overflow_steps<'a>(returns: &[Step<'a>], leg_index: usize) -> Vec<Step<'a>> {
+    let failure = Step { is_required: true, result: StepResult::Failed, ..returns[leg_index] };
+    let add_zero = Operation::Add { delta: 0, min: None, max: None, if_present: true };
+    let counter_check =
+        Step { action: Action::Plain(add_zero), result: StepResult::Succeeded, ..failure };
+    [&returns[..leg_index], &[counter_check, failure]].concat()
 }
 
 fn create_expiry_header(hold: &Hold, requests: &[Request], options: &CheckOptions) -> Header {

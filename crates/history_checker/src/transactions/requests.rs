@@ -214,7 +214,14 @@ fn merge_attempts<'a>(attempts: &[TransactionEvent<'a>]) -> Result<Option<Reques
 fn merge_results(left: StepResult, right: StepResult) -> Option<StepResult> {
     match (left, right) {
         (result, StepResult::Unreported) | (StepResult::Unreported, result) => Some(result),
-        (StepResult::Exact(_), StepResult::Exact(_)) => (left == right).then_some(left),
+        (StepResult::Exact(_), StepResult::Exact(_))
+        | (StepResult::LegOverflow(_), StepResult::LegOverflow(_)) => {
+            (left == right).then_some(left)
+        }
+        (result @ StepResult::LegOverflow(_), other)
+        | (other, result @ StepResult::LegOverflow(_)) => {
+            (other.get_success() == Some(true)).then_some(result)
+        }
         (_, result @ StepResult::Exact(_)) | (result, _) => {
             (left.get_success() == right.get_success()).then_some(result)
         }
@@ -230,7 +237,10 @@ fn normalize_results(status: Status, steps: &mut [Step]) -> Result<(), &'static 
         }
         return Ok(());
     }
-    if steps.iter().all(|step| !step.is_required || step.result.get_success() == Some(true)) {
+    // `expand_holds` adds the failed operation of a leg that overflows.
+    if !steps.iter().any(|step| step.result.is_leg_overflow())
+        && steps.iter().all(|step| !step.is_required || step.result.get_success() == Some(true))
+    {
         return Err("the transaction was aborted, but every required operation succeeded");
     }
     Ok(())

@@ -332,6 +332,33 @@ fn a_hold_ends_exactly_once() {
 }
 
 #[test]
+fn a_release_aborts_on_a_leg_only_if_its_counter_overflows() {
+    let overflow = StepResult::LegOverflow(0);
+    for (value, result, is_correct) in [
+        (Value::Integer(i64::MAX - 1), overflow, true),
+        (Value::Integer(i64::MAX - 2), overflow, false),
+        (Value::Hash(1), overflow, false),
+        (Value::Integer(i64::MAX), StepResult::LegOverflow(1), false),
+        (Value::Integer(i64::MAX), StepResult::Succeeded, false),
+    ] {
+        let release = Step { result, ..create_step(b"hold", Action::ReleaseHold(HOLD_ID)) };
+        let history = create_history(&[
+            create_hold(),
+            create_event(
+                [30, 40],
+                Applied,
+                &[create_step(b"x", create_put(value, Condition::Always))],
+            ),
+            create_event([50, 60], Aborted, &[release]),
+            create_event([70, 80], Applied, &[create_step(b"hold", Action::ConfirmHold(HOLD_ID))]),
+        ]);
+        let [constraints, search] = check_with_both_methods(&history, CheckOptions::default());
+        assert_eq!(search.is_ok(), is_correct, "{value:?} {result:?}: {search}");
+        assert!(constraints.is_ok() || !is_correct, "{constraints}");
+    }
+}
+
+#[test]
 fn an_extension_never_shortens_a_hold() {
     let extension = create_step(b"hold", Action::ExtendHold { hold_id: HOLD_ID, ttl_us: 10 });
     for (completed_us, is_correct) in [(109, false), (110, true)] {

@@ -570,3 +570,93 @@ fn mismatch_with_a_plain_hold_id_is_answered_within_the_request_timeout() {
 fn mismatch_with_the_uuid_of_a_hold_is_answered_within_the_request_timeout() {
     assert_mismatch_is_answered_within_the_request_timeout("6F1c2a9e-3b7d-4c58-9a10-d2e4f6a8b0c1");
 }
+
+fn create_hold_request(request_id: &'static str, action: HoldAction) -> Request {
+    let request = HoldRequest { key: "a-hold".into(), request_id: request_id.into(), action };
+    Request::Hold(request.into(), None)
+}
+
+/// Holds one unit of [`LEG`] for `ttl_ms`, adds `delta` to the other 9, and sends `requests` at intervals of 6 s.
+/// Returns the responses to `requests`.
+fn run_requests_after_hold(ttl_ms: u64, delta: i64, requests: Vec<Request>) -> Vec<Response> {
+    let cluster = Cluster::new(PinnedProtocol::Timestamp);
+    let node = cluster.leg_nodes[0];
+    let legs = vec![HoldLeg { key: LEG.into(), amount: 1 }];
+    let creation = create_hold_request("hold", HoldAction::Create { legs, ttl_ms });
+    let addition = write_key(LEG, "addition", create_addition(delta));
+    let is_applied = |response: &Response| matches!(response, Response::Write(result) if result.status == WriteStatus::Applied);
+    let mut scripts = vec![
+        create_script(BOOKING_MS, Action::SendOnce(NodeId(node), creation)),
+        check_response(BOOKING_MS + 1_000, node, Request::Get(LEG.into()), has_value::<9>),
+        check_response(BOOKING_MS + 1_500, node, addition, is_applied),
+    ];
+    let request_count = requests.len();
+    for (index, request) in (1..).zip(requests) {
+        let action = Action::SendMeasured(NodeId(node), request);
+        scripts.push(create_script(BOOKING_MS + index * 6_000, action));
+    }
+    let scenario = cluster.create_scenario(&scripts);
+    let report =
+        run_passing_scenario(Scenario { transactions: vec![TransactionKind::Hold], ..scenario });
+    let responses = &report.scripted_responses[report.scripted_responses.len() - request_count..];
+    responses
+        .iter()
+        .map(|response| response.clone().expect("each request has a response"))
+        .collect()
+}
+
+/// Retries a release that has failed with `Overflow`. Before the retry, the hold is confirmed or only read.
+fn assert_retried_release_gets_overflow(is_confirmed: bool) {
+    let create_release =
+        || create_hold_request("release", HoldAction::Release { hold_id: "hold".into() });
+    let action = if is_confirmed {
+        HoldAction::Confirm { hold_id: "hold".into() }
+    } else {
+        HoldAction::Show
+    };
+    let requests = vec![create_release(), create_hold_request("other", action), create_release()];
+    let get_status = |response: &Response| match response {
+        Response::Hold(result) => result.status,
+        _ => panic!("expected the result of a hold: {response:?}"),
+    };
+    let responses = run_requests_after_hold(600_000, i64::MAX - 9, requests);
+    let statuses = Vec::from_iter(responses.iter().map(get_status));
+    assert_eq!(statuses[..2], [WriteStatus::Overflow, WriteStatus::Applied]);
+    assert!(statuses[2] == WriteStatus::Overflow, "the retry gets {:?}", statuses[2]);
+}
+
+/// The control of the next test.
+#[test]
+fn retried_release_gets_overflow_while_the_hold_exists() {
+    assert_retried_release_gets_overflow(false);
+}
+
+/// An expected failure: the retry reads no legs, so it lacks the failure in the record of the counter.
+/// The simulator's check of responses rejects its `IdExpired`.
+#[test]
+#[should_panic(expected = "Release { hold_id: b\"hold\" } }, None) expired early")]
+fn retried_release_gets_overflow_after_the_hold_has_ended() {
+    assert_retried_release_gets_overflow(true);
+}
+
+/// Adds `delta` to the counter before the deadline of a hold, and subtracts it afterward. Requires the initial 10 units.
+fn assert_expired_hold_returns_its_unit(delta: i64) {
+    let subtraction = write_key(LEG, "subtraction", create_addition(-delta));
+    let responses =
+        run_requests_after_hold(3_000, delta, vec![subtraction, Request::Get(LEG.into())]);
+    assert!(!has_value::<9>(&responses[1]), "the expiry drops the unit: {responses:?}");
+    assert!(has_value::<10>(&responses[1]), "expected 10 units: {responses:?}");
+}
+
+/// The control of the next test.
+#[test]
+fn expired_hold_returns_units_up_to_the_largest_counter() {
+    assert_expired_hold_returns_its_unit(i64::MAX - 10);
+}
+
+/// An expected failure: the additions of an expiry are optional, so it ends the hold although one of them overflows.
+#[test]
+#[should_panic(expected = "the expiry drops the unit")]
+fn expired_hold_keeps_the_units_that_would_overflow() {
+    assert_expired_hold_returns_its_unit(i64::MAX - 9);
+}
