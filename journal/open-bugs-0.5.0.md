@@ -13,7 +13,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | An upload of go-redis with fast commits during a stall | `upload_of_go_redis_with_fast_commits_is_answered_within_5_s` |
 | A deadline right after a suspension | `condition_compares_the_true_end_of_a_duration_whose_resumed_origin_has_failed` |
 | A restart after a forward step, below version 6 | `duration_at_version_5_keeps_its_time_through_a_forward_step_and_a_restart` |
-| A forward step while most nodes are down | `duration_keeps_its_time_through_a_forward_step_that_only_unreachable_survivors_have_seen`, `duration_keeps_its_time_through_a_forward_step_while_a_majority_is_down` |
+| A forward step while most nodes are down | `duration_keeps_its_time_through_a_forward_step_that_only_unreachable_survivors_have_seen`. Simultaneous restarts have no test of their own. |
 | A suspension after a forward step | `suspension_of_the_only_running_node_and_an_equal_backward_step_give_no_wrong_remaining_time` |
 | A missed step beside suspended peers | `missed_step_changes_no_later_key_after_a_suspension_and_a_restart_of_the_peers` |
 | The Rust client's `get_many` of a hold | `get_many_reports_a_hold` |

@@ -156,7 +156,7 @@ A state "at 0.3.0" has not been updated since that release;
 |---|---|---|
 | A | [A burst of deadlines expired a key early](expiry/burst-drops-measurement.md) | Fixed |
 | A | [A correction of the clocks while a node was down gave its keys a wrong time](expiry/clock-correction-during-restart.md) | Fixed |
-| A | [A forward step while a majority is down expires earlier keys early](expiry/step-while-majority-is-down.md) | Open |
+| A | [A forward step while a majority is down expires earlier keys early](expiry/step-while-majority-is-down.md) | Partly fixed |
 | A | [A node that had missed a step applied it to later keys](expiry/missed-step-applied-to-later-keys.md) | Partly fixed |
 | A | [A node that saw a clock step late reported wrong remaining times](expiry/step-seen-late-gives-wrong-time.md) | Fixed |
 | A | [A restart after a forward step of the clocks expired all earlier keys](expiry/restart-drops-unsettled-step.md) | Fixed after 0.4.0 |

@@ -7,23 +7,23 @@ With 0.5 to 1.5 s between the restarts, that happened in 5 of 6 runs, and in non
 
 **Cause.** Only the survivor can detect the step. It waits 2 s for a peer that could show it to be a suspension, and reported no step meanwhile. The restarted nodes had none in their logs, and were a majority that confirmed the expiry.
 
-**Attempt, not merged.** It passed its script too late for the release. The survivor reports the step during that wait, with the origin `Pending`. A node that has started since the step then gives no time and confirms no expiry for 4 s, within which the decided step arrives. Answers without a pending step are unchanged.
+**Fix.** The survivor reports the step during that wait, with the origin `Pending`. A node that has started since the step then gives no time and confirms no expiry for 4 s, within which the decided step arrives. Answers without a pending step are unchanged.
 
 | Option | Result |
 |---|---|
 | Report the pending step as `Suspended` | Not built. If it turns out to be a suspension, the peers would keep a false record for `clock_settling_ms`. |
 | The same with a short settling time | Not built. That record could narrow the survivor's own, which would then settle early. |
 | Confirm no expiry for 4 s after every start | Not built. It would also cover simultaneous restarts, but delay expiries under right clocks. |
-| **An origin that blocks the receiver, and leaves no record** | The attempt |
+| **An origin that blocks the receiver, and leaves no record** | Chosen |
 
 On real processes, none of 4 runs with 0.5 to 1.5 s between the restarts then had an early expiry. In the simulator, none of 13 intervals from 0 to 3 s had one, against 9 before. Those have one survivor of five, because two exclude each other's suspension at once.
-The script also showed that a member without an answer of its own sent the query to itself, which fails a debug assertion. The attempt asks only the others.
+The script also showed that a member without an answer of its own sent the query to itself, which fails a debug assertion. It now asks only the others.
 
-**What the attempt leaves.** The survivor detects the step only once it has read half of the clocks. A majority that restarts within about one probe interval can confirm an expiry before its next probe, and so can one that reaches no survivor.
+**Still open.** The survivor detects the step only once it has read half of the clocks. A majority that restarts within about one probe interval can confirm an expiry before its next probe, and so can one that reaches no survivor.
 
 ## Record
 
 - Class: A
-- State: Open
-- Test: the expected failures `duration_keeps_its_time_through_a_forward_step_while_a_majority_is_down` and `duration_keeps_its_time_through_a_forward_step_that_only_unreachable_survivors_have_seen`
-- Cost of the fix: None.
+- State: Partly fixed
+- Test: `duration_keeps_its_time_through_a_forward_step_while_a_majority_is_down`, `pending_step_of_a_peer_blocks_a_new_process_until_its_timeout`, and the expected failure `duration_keeps_its_time_through_a_forward_step_that_only_unreachable_survivors_have_seen`
+- Cost of the fix: One more variant in the answers of version 6. A restarted node refuses remaining times and delays expiries for 4 s after such a report, also if the peer was only suspended.

@@ -36,6 +36,8 @@ const FIRST_ROUND_DURATION_US: u64 = 750_000;
 const MAX_SLEW_DIVISOR: i64 = 10;
 /// The time for which a step waits for a peer whose monotonic clock can show that it is a pause.
 const PAUSE_CHECK_TIMEOUT_US: u64 = 2 * PROBE_INTERVAL_US;
+/// The time for which a peer's pending step counts. The peer decides it, and answers a further probe, within this time.
+const PEER_STEP_TIMEOUT_US: u64 = PAUSE_CHECK_TIMEOUT_US + 2 * PROBE_INTERVAL_US;
 
 /// One reading of a peer's clocks. Each offset is a time of the peer minus the own monotonic time.
 #[derive(Clone, Debug)]
@@ -134,6 +136,10 @@ pub(crate) struct DeadlineClock {
     is_outdated: bool,
     /// See [`Self::is_step_pending`]. The node gives no time meanwhile.
     has_pending_step: bool,
+    /// The offset before the pending step, if that is a forward step which only new processes show. They cannot detect it.
+    offset_before_pending_step_ms: Option<i64>,
+    /// The monotonic time until which a peer's pending step from before `first_time` counts.
+    peer_step_until_us: Option<u64>,
     last_majority: Option<Estimate>,
     /// The same from before the first probes. It counts if those reach no majority.
     gossip_majority: Option<Estimate>,
@@ -208,6 +214,7 @@ impl DeadlineClock {
     pub fn set_sources(&mut self, sources: ClockSources, now_us: u64) {
         self.readings.retain(|node, _| sources.nodes.binary_search(node).is_ok());
         self.earlier_times.remove_settled_times(now_us);
+        self.peer_step_until_us.take_if(|until_us| *until_us <= now_us);
         self.sources = Some(sources);
         if !self.restored_steps.is_empty() {
             self.used_since_us.get_or_insert(now_us);
@@ -334,6 +341,14 @@ impl DeadlineClock {
             time.wall_ms.saturating_add(MAX_ROUND_TRIP_MS as u64)
                 < add_offset(probed_at_us, offset_ms)
         });
+        // A record of a pending step would outlast the peer's detection of a pause.
+        let (pending_steps, steps): (Vec<&UnsettledStep>, Vec<_>) =
+            steps.iter().partition(|step| step.origin == StepOrigin::Pending);
+        if (pending_steps.iter())
+            .any(|step| self.first_time.is_none_or(|first| first.wall_ms > step.last_start_ms))
+        {
+            self.peer_step_until_us = Some(now_us + PEER_STEP_TIMEOUT_US);
+        }
         let records = steps.iter().map(|step| EarlierTime {
             stepped_at_ms: step.stepped_at_ms,
             gap_ms: step.gap_ms,
@@ -483,6 +498,7 @@ impl DeadlineClock {
 
     fn update_estimate(&mut self, now_us: u64) {
         let gap_ms = self.detect_gap(now_us);
+        self.offset_before_pending_step_ms = None;
         let Some((sources, own_ms)) = self.sources.as_ref().zip(self.own_offset_ms) else { return };
         let readings = Vec::from_iter(self.readings.values().filter(|r| r.is_recent(now_us)));
         let (count, source_count) = (readings.len() + 1, sources.nodes.len() + 1);
@@ -535,6 +551,10 @@ impl DeadlineClock {
         }
         self.has_pending_step = self.is_step_pending(estimate, now_us);
         if self.has_pending_step {
+            self.offset_before_pending_step_ms = (self.steady_offset)
+                .filter(|&steady| self.find_pause_since(steady).is_none())
+                .map(|steady| steady.offset_ms)
+                .filter(|&offset_ms| offset_ms < estimate.passed_offset_ms);
             self.is_outdated = true;
             return;
         }
@@ -752,7 +772,9 @@ impl DeadlineClock {
 
     /// Returns whether the node has signs of a step that [`Self::list_steps`] cannot include yet.
     fn lacks_steps(&self) -> bool {
-        self.has_pending_step || !(self.is_decided || self.restored_steps.is_empty())
+        self.has_pending_step
+            || self.peer_step_until_us.is_some()
+            || !(self.is_decided || self.restored_steps.is_empty())
     }
 
     /// Returns for how long the unsettled steps keep this member from confirming the expiry of `deadline`, once it knows.
@@ -836,7 +858,7 @@ impl DeadlineClock {
         (!is_saved).then_some(steps)
     }
 
-    /// Returns the steps for the answer to a probe, also the reverted ones.
+    /// Returns the steps for the answer to a probe, also the reverted ones and a pending one.
     pub fn list_unsettled_steps(&self, now_us: u64) -> Vec<UnsettledStep> {
         // Until new readings arrive, a step of the own wall clock may be its correction after a suspension.
         let is_disturbed = !self.is_confirmed_since(self.disturbed_at_us)
@@ -852,7 +874,19 @@ impl DeadlineClock {
             settling_ms: time.settled_at_us.saturating_sub(now_us) / 1000,
             origin: time.origin.add_offset(-((now_us / 1000) as i64)).add_suspension(is_disturbed),
         });
-        steps.collect()
+        let pending_step = self.offset_before_pending_step_ms.map(|offset_ms| {
+            let earlier_ms = add_offset(now_us, offset_ms);
+            UnsettledStep {
+                stepped_at_ms: earlier_ms,
+                gap_ms: 0,
+                first_start_ms: 0,
+                last_start_ms: earlier_ms.saturating_add(STEP_DURATION_MS),
+                earlier_ms,
+                settling_ms: self.sources.as_ref().map_or(0, |sources| sources.settling_ms),
+                origin: StepOrigin::Pending,
+            }
+        });
+        steps.chain(pending_step).collect()
     }
 
     /// Returns the Unix time by the best readings that the node has.

@@ -240,8 +240,9 @@ impl Confirmations {
                     self.visits.push(Reverse((candidate.next_query_us, token)));
                     let ExpiringKey { deadline_ms, key } = candidate.entry.clone();
                     let query = DurationQuery { token, range: candidate.range, key, deadline_ms };
-                    for &member in
-                        members.iter().filter(|&&member| !candidate.ends.has_answer(member))
+                    for &member in members
+                        .iter()
+                        .filter(|&&member| member != own_id && !candidate.ends.has_answer(member))
                     {
                         queries.entry(member).or_default().push(query.clone());
                     }

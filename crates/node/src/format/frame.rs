@@ -162,6 +162,8 @@ pub(crate) enum StepOrigin {
     Estimated { at_ms: i64 },
     /// It is the lowest time of several steps, so no record of one of them replaces it.
     Merged,
+    /// The step can still turn out to be a pause of the sender. Only a frame has this origin, and its receiver stores no record.
+    Pending,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -205,9 +205,7 @@ fn assert_end_after_outage_of_majority(step_ms: i64, interval_ms: u64, faults: S
     assert_change_time(&run_script(LEADER, &script), None, 35_000..36_500);
 }
 
-/// A known issue: the survivor reports no step while it waits for a sign of a suspension.
 #[test]
-#[should_panic(expected = "the change is outside")]
 fn duration_keeps_its_time_through_a_forward_step_while_a_majority_is_down() {
     for interval_ms in [500, 1_000, 1_500, 3_000] {
         assert_end_after_outage_of_majority(60_000, interval_ms, Vec::new());

@@ -161,6 +161,24 @@ fn delayed_answer_gives_no_remaining_time() {
     assert_eq!(read_clocks(&mut clock, 6_000, &[20_000; 3]).find_remaining_ms(DEADLINE), None);
 }
 
+/// The survivor reads a step of 600 s at 39 s, from a peer that has restarted. It never reports a decided step.
+#[test]
+fn pending_step_of_a_peer_blocks_a_new_process_until_its_timeout() {
+    let (mut survivor, mut clock) = (DeadlineClock::default(), DeadlineClock::default());
+    read_clocks(&mut survivor, 1_000, &[0; 3]);
+    let now_us = 39_000_000;
+    let time = Time { monotonic_us: now_us, wall_ms: UNIX_MS + 639_000 };
+    survivor.record_own_time(time);
+    survivor.record_answer((NodeId(1), BootId(2)), now_us, time, now_us);
+    read_clocks(&mut clock, 39_000, &[600_000; 3]);
+    assert_eq!(clock.find_step_delay_ms(DEADLINE, now_us), Some(0));
+
+    report_step(&survivor, &mut clock);
+    assert_eq!(clock.find_step_delay_ms(DEADLINE, now_us), None);
+    assert!(clock.find_deadline_time(now_us).is_none());
+    assert_eq!(read_clocks(&mut clock, 43_000, &[600_000; 3]).steps, []);
+}
+
 /// The machine is suspended for 30 s, and the clocks step by 40 s. Its own wall clock lacks only the suspension.
 #[test]
 fn readings_from_before_a_pause_end_no_duration_early() {
