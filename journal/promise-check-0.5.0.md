@@ -2,13 +2,15 @@
 
 This is an independent test, by a model, of commit `c04647d1`. It recorded what clients sent and got on unchanged processes under faults, and checked the record with a checker that shares no code with the product.
 
-**The five promises of the brief held in all 59 recorded rounds. The manual's promise about forward clock steps is broken:** keys and holds can expire early, and that was not a known issue.
+**The five promises of the brief held in all 71 recorded rounds. Two promises of the manual about deadlines are broken under forward clock steps, and neither was a known issue.** With relays, a partial partition of a minority also stalls transactions, which was not known either.
 
 ## Violations
 
 | Violation | Known issue | Release 0.4.0 |
 |---|---|---|
 | [Keys and holds expire early after a forward step while a majority is down](#early-expiry-after-a-step-without-a-majority) | **No** | Has it too, and did not promise otherwise |
+| [One suspended node extends deadlines](#a-suspension-before-a-reverted-step), so `PTTL` and `GT` are wrong on all nodes | **No** | Is right after the revert, and wrong during the step |
+| [With relays, a partial partition stalls transactions through healthy nodes](#a-partial-partition-with-relays) | **No** | Has it too |
 | After a backward step of all clocks by 30 s, a key expired 30 s late, and its `PTTL` was 13 s too high. That showed in 2 of 2 runs, and not without the step. | Yes | The same |
 
 ### Early expiry after a step without a majority
@@ -19,7 +21,7 @@ This is an independent test, by a model, of commit `c04647d1`. It recorded what 
 2. Stop a majority with SIGKILL or SIGTERM, and leave the other nodes running.
 3. Step all wall clocks forward by 60 s, and restart the majority 6 s later.
 
-Keys are deleted about 30 s early, and `hold confirm` answers `has expired`. A random schedule showed it first.
+Keys are deleted about 30 s early, and `hold confirm` answers `has expired`. Three random schedules showed it too.
 
 | Case | Runs with an early expiry |
 |---|---|
@@ -32,6 +34,34 @@ With three replicas, `PTTL` of the remaining keys was refused 5 s after the rest
 
 **Probable cause**, from reading `node/src/clock/deadline_clock.rs`; no patch has confirmed it. A restarted node has saved no step, so `lacks_steps` is false, and it confirms expiries by the new time.
 A node that kept running records the step only once it has readings of a majority, and `is_step_pending` delays that by up to 2 s. The restarted majority expires the keys before it learns of the step.
+
+### A suspension before a reverted step
+
+The manual says that no fault gives a wrong answer, and that a minority's measurements cannot extend a duration.
+
+1. On five nodes, set keys with a duration of 2,000 s. Within 2 s, step all wall clocks forward by 40 s.
+2. Suspend one node with its clocks for 12 s, while the others run.
+3. Revert the step.
+
+`PTTL` is then 12 s too high on every node, and `PEXPIRE GT` drops an extension of 5 s. That showed in 12 of 15 directed runs, and in 4 of 4 runs of one random schedule.
+It showed in none of 3 runs with a pause instead of the suspension, and in none of 3 with the step 6 s after the write.
+
+**Probable cause**, from reading `node/src/expiry/confirmations.rs`; no patch has confirmed it. The duration outlasts the step's settling, so each member starts a correction, which waits while the step lasts.
+`MemberEnds` stores the peers' answers once, on the node's monotonic clock. The suspension makes all of them late, and after the revert that node logs a corrected deadline from them.
+
+### A partial partition with relays
+
+The manual says that an isolated member cannot disturb the others, and that a failure delays requests by one to two seconds.
+
+The cluster had 20 nodes, five replicas and `overlay_width = 1`, and ran under load and switches. About half of the directed links of two nodes were cut. Transactions on three keys went through the other nodes, and were retried with their IDs.
+
+| Cluster | Longest wait of each run, in seconds |
+|---|---|
+| With relays | 6.2, 9.5, 10.5, 16.3, and twice over 20, where the check stops |
+| A full mesh, with the same seed | 1.4, 1.9, 2.6 |
+| Release 0.4.0 with relays | Over 20 |
+
+No answer was wrong, and the cluster recovered after healing. The cause was not examined. The run with 10.5 s is among the recorded rounds; the others are reruns.
 
 ### Statements that disagree
 
@@ -47,10 +77,10 @@ The harness is that of earlier independent tests, with larger clusters and furth
 
 | Run | Count | Result |
 |---|---|---|
-| Recorded rounds | 59, with 745,423 requests | No violation |
-| Of those, upgrades from 0.4.0 under faults | 16, with 234,448 requests | The final cluster version was read in 13, and was 6 |
-| Of those, with `overlay_width = 1`, which enables relays | 17, of which 9 had 18 or 20 nodes | The nodes counted at least 80,495 relayed hops of requests |
-| Random clock steps with faults | 14 rounds, with 3,858 remaining times | One showed the early expiry |
+| Recorded rounds | 71, with 1,131,611 requests | No lost write or wrong answer; one report came from the harness, as described below |
+| Of those, upgrades from 0.4.0 under faults | 19, with 335,770 requests | The final cluster version was read in 16, and was 6 |
+| Of those, with `overlay_width = 1`, which enables relays | 18, of which 10 had 18 or 20 nodes | The nodes counted at least 101,964 relayed hops of requests |
+| Random clock steps with faults | 20 rounds, with 5,302 remaining times | Four failed, and showed the two new bugs of deadlines |
 | Earlier clock bugs, pauses after a write, and their controls | 11 rounds | No violation |
 | TLS and tokens, with Python, redis-py, ioredis and the command line | 2 rounds, with about 172,000 requests and 1.26 million watch events | No violation |
 | Comparison with Redis 8.8 during switches | 61,821 commands | No difference; 117 pipelines failed, and were not compared |
@@ -60,19 +90,19 @@ The harness is that of earlier independent tests, with larger clusters and furth
 
 | In the recorded rounds | Count |
 |---|---|
-| SIGKILL; of those, with the write in progress lost | 282; 97 |
-| SIGTERM; pauses; suspensions with stopped clocks | 61; 128; 10 |
-| Process faults that left a majority's worth of nodes down | 229 |
-| Partitions, also one-way and partial; packet loss; added delay; slow disks | 333; 54; 47; 95 |
-| Emptied, damaged and rolled-back directories; full disks; simulated reboots; clock steps | 52, 4 and 1; 5; 7; 15 |
-| Commands that pin a protocol; that split; that drain | 583; 154; 13 |
-| Applied gRPC gets; single-key writes; transactions; reads of several keys | 136,442; 26,117; 53,695; 29,338 |
-| Applied Redis writes; reads; scripts | 88,920; 42,750; 26,803 |
-| Holds created; confirmed; released; expired | 8,307; 954; 1,536; 4,638 |
-| Repeated results of retries and resolves; expired keys; watch events | 48,817; 7,072; 716,277 |
-| Exports and backups checked; restores | 42; 4 |
+| SIGKILL; of those, with the write in progress lost | 371; 122 |
+| SIGTERM; pauses; suspensions with stopped clocks | 76; 160; 20 |
+| Process faults with more nodes down at once than one range tolerates | 288 |
+| Partitions, also one-way and partial; packet loss; added delay; slow disks | 412; 72; 62; 133 |
+| Emptied, damaged and rolled-back directories; full disks; simulated reboots; clock steps | 69, 6 and 1; 15; 8; 35 |
+| Commands that pin a protocol; that split; that drain | 834; 217; 19 |
+| Applied gRPC gets; single-key writes; transactions; reads of several keys | 176,502; 42,188; 83,836; 48,325 |
+| Applied Redis writes; reads; scripts | 156,794; 77,046; 46,762 |
+| Holds created; confirmed; released; expired | 12,578; 1,517; 2,607; 6,510 |
+| Repeated results of retries and resolves; expired keys; watch events | 79,761; 11,068; 1,216,628 |
+| Exports and backups checked; restores | 65; 5 |
 
-Under faults of a minority, the longest wait for a transaction through the other nodes was 10.5 s, on 20 nodes without spare CPU time.
+In one round without faults, watches lagged by 30 s, and three reruns repeated that. The harness read them too slowly: under the same load, a watcher in its own process lagged by at most 1.5 s in three runs. The counts omit all reruns.
 
 ## Promises and checks
 
