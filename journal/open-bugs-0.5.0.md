@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 114 rows, 104 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 116 rows, 106 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -16,6 +16,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A forward step while most nodes are down | `duration_keeps_its_time_through_a_forward_step_that_only_unreachable_survivors_have_seen`. Simultaneous restarts have no test of their own. |
 | A suspension after a forward step | `suspension_of_the_only_running_node_and_an_equal_backward_step_give_no_wrong_remaining_time` |
 | A missed step beside suspended peers | `missed_step_changes_no_later_key_after_a_suspension_and_a_restart_of_the_peers` |
+| A suspension before a reverted step | `suspension_before_a_reverted_step_extends_no_duration` |
 | The Rust client's `get_many` of a hold | `get_many_reports_a_hold` |
 | `get_many` of a hold below version 6 | `get_many_at_version_5_reports_a_hold` |
 | A resolve of a script from below version 6 | `resolve_omits_the_encoded_lifetime_in_a_record_of_version_5` |
@@ -91,6 +92,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | **Load and network** | |
 | A return without spare CPU time | `writes_succeed_two_seconds_after_a_majority_returns_without_spare_cpu_time`, `stress/overload_after_majority_returns.py` |
 | The policy's switches near the capacity | `load_near_the_capacity_is_served_after_the_switches_of_the_policy`. Processes [do not separate it from a plain overload](bugs/tests/control-of-switches-was-overloaded.md). |
+| A partial partition with relays | **None**. [It was shown on 20 processes](bugs/transactions/partial-partition-stalls-relayed-transactions.md), and no smaller test was tried. |
 | Heavy packet loss | `scale/packet_loss_fails_nodes.py`, `large_values_with_jitter_do_not_wait_for_tcp_under_persistent_loss` |
 | A slow rate policer | `core/transfer_floods_slow_policer.py` |
 | A contended key beside slow disks | `core/contended_key_with_slow_disks.py` |

@@ -173,6 +173,7 @@ A state "at 0.3.0" has not been updated since that release;
 | A | [One clock just ahead of the old time shortened a step by up to 1 s](expiry/small-rise-shortens-a-step.md) | Fixed |
 | A | [One fast clock in a bare majority set the remaining time](expiry/bare-majority-remaining-time.md) | Fixed after 0.4.0 |
 | A | [One region's clocks decided on deadlines](expiry/wrong-region-sets-deadlines.md) | Fixed |
+| A | [One suspended node extends deadlines after a reverted forward step](expiry/suspension-extends-deadline-after-revert.md) | Open |
 | A | [The record of a returning node ended the keys of rebooted peers early](expiry/record-of-a-gap-ends-keys-early.md) | Fixed |
 | A | [Three fast clocks of ten expired keys early](expiry/copyset-clocks-expire-keys-early.md) | Fixed |
 | A | [`GT` and `LT` compared with a deadline that a resumed machine had set early](expiry/condition-compares-early-deadline.md) | Partly fixed |
@@ -602,6 +603,7 @@ A state "at 0.3.0" has not been updated since that release;
 | B | [Three keys stay stalled on one node after the loss of a majority](transactions/coordinator-stalls-keys-after-damage.md) | Open |
 | B | [Transactions that return no value keep a second copy of each key's large value](transactions/views-keep-large-values.md) | Fixed |
 | B | [While a minority was down, its regions lost over half of their conditional transactions](transactions/key-limit-starves-origins.md) | Fixed after 0.4.0 |
+| B | [With relays, a partial partition of two nodes stalls transactions through healthy nodes](transactions/partial-partition-stalls-relayed-transactions.md) | Open |
 | C | [A burst of transactions that check one common key took several round trips](transactions/key-limit-delays-common-check.md) | Fixed after 0.4.0 |
 | C | [A mismatched transaction with a hold's UUID exceeds `request_timeout_ms`](transactions/hold-mismatch-exceeds-request-timeout.md) | Open |
 | C | [A retry of a release that failed with an overflow is answered as expired](transactions/retried-release-after-overflow.md) | Open |

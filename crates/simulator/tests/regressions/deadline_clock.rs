@@ -230,6 +230,32 @@ fn duration_keeps_its_time_through_a_forward_step_that_only_unreachable_survivor
     assert_end_after_outage_of_majority(60_000, 0, isolate_survivor());
 }
 
+/// The clocks step right after a write whose duration outlasts the settling. They return after a `fault` of node 5 for 12 s.
+fn assert_end_after_fault_before_revert(fault: NodeFault) {
+    let script = [
+        send_expiring_put(CREATION_MS, Expiry::from_ttl_ms(70_000)),
+        set_wall_offsets(CREATION_MS + 1_000, 1..=5, 40_000),
+        inject_fault(14_000, &[5], fault, 12_000),
+        set_wall_offsets(36_000, 1..=5, 0),
+        poll_key("lock", 72_000..92_000),
+    ];
+    let mut scenario = create_leg_scenario(LEADER, &script);
+    scenario.settings.clock_settling_ms = 50_000;
+    assert_change_time(&run_passing_scenario(scenario), None, 75_000..77_000);
+}
+
+#[test]
+fn pause_before_a_reverted_step_extends_no_duration() {
+    assert_end_after_fault_before_revert(NodeFault::Pause);
+}
+
+/// A known issue: the suspended node corrects the deadline by answers from before its suspension.
+#[test]
+#[should_panic(expected = "the change is outside")]
+fn suspension_before_a_reverted_step_extends_no_duration() {
+    assert_end_after_fault_before_revert(NodeFault::Freeze);
+}
+
 /// The clocks keep the step, or return while the nodes are down, or return before.
 #[test]
 fn duration_keeps_its_time_through_a_forward_step_and_a_restart_of_all_nodes() {
