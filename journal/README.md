@@ -10,17 +10,17 @@ Each bug has [an entry](bugs/README.md), with its fix's cost. [The record of the
 
 | Group | Fixed | Open after an attempt | Not tried |
 |---|---|---|---|
-| Backups, restores and salvage | All 7 known ones, and 13 new ones, among them [a salvage that applied an aborted transaction](bugs/salvage/salvage-applies-aborted-transaction.md). The merge of request records has unit tests only; its seeds were not replayed. | [A salvage of different moments](bugs/salvage/salvage-splits-transactions.md) is refused, but keeps partial transactions under `--accept-data-loss`. [No general repair exists](one-history.md); [a rollback](salvage-rollback.md) lost more acknowledged writes, and is off by default. [A restore on a link that slows](bugs/backups/restore-fails-when-link-slows.md). | Series and cursors wholly below version 6 |
-| Deadlines | The 5 known rows, apart from the cases beside them; 21 new ones | Early expiry after [a step while most nodes are down](bugs/expiry/step-while-majority-is-down.md). Wrong remaining times, each with a suspension: [right after it](bugs/expiry/condition-compares-early-deadline.md), [with a step during it](bugs/expiry/suspension-after-step-gives-wrong-time.md), and [beside a node that missed a step](bugs/expiry/missed-step-applied-to-later-keys.md) (regression). Late expiry: [a copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md), [a write just before a step](bugs/expiry/step-after-write-expires-late.md), and [some reverted backward steps](bugs/expiry/reverted-backward-step-delays-expiry.md) (both regressions). Refusals: [the first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md), and [a reboot after a step or suspension](bugs/expiry/reboot-after-suspension-refuses-reads.md) (both regressions). | Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md) (regression; analysed, with no code) |
+| Backups, restores and salvage | All 7 known ones, and 13 new ones, among them [a salvage that applied an aborted transaction](bugs/salvage/salvage-applies-aborted-transaction.md). The merge of request records has unit tests only; its seeds were not replayed. | [A salvage of different moments](bugs/salvage/salvage-splits-transactions.md) is refused, but keeps partial transactions under `--accept-data-loss`. [No general repair exists](one-history.md); [a rollback](salvage-rollback.md) lost more acknowledged writes, [can apply an aborted one](bugs/salvage/salvage-rollback-applies-aborted-transaction.md), and is off by default. [A restore on a link that slows](bugs/backups/restore-fails-when-link-slows.md). | Series and cursors wholly below version 6 |
+| Deadlines | The 5 known rows, apart from the cases beside them; 21 new ones | **Early expiry after [a step while most nodes are down](bugs/expiry/step-while-majority-is-down.md)**, if they restart together or reach no survivor. Wrong remaining times, each with a suspension: [right after it](bugs/expiry/condition-compares-early-deadline.md), [with a step during it](bugs/expiry/suspension-after-step-gives-wrong-time.md), and [beside a node that missed a step](bugs/expiry/missed-step-applied-to-later-keys.md) (regression). Late expiry: [a copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md), [a write just before a step](bugs/expiry/step-after-write-expires-late.md), and [some reverted backward steps](bugs/expiry/reverted-backward-step-delays-expiry.md) (both regressions). Refusals: [the first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md), and [a reboot after a step or suspension](bugs/expiry/reboot-after-suspension-refuses-reads.md) (both regressions). | [A suspension before a reverted step extends a deadline](bugs/expiry/suspension-extends-deadline-after-revert.md) (wrong answer; regression). Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md) (regression; analysed, with no code) |
 | Scripts and `MULTI` | All 6 known ones, and 3 new ones | [A failed `WATCH` of redis-py 4](bugs/redis/failed-watch-aborts-later-transaction.md) | |
 | Scripts under `ONCE` | All 7 known ones, and 4 new ones, with [`EXECABORT` under differing settings](bugs/redis/resent-exec-gets-execabort.md) | A `TTL`'s bytes in records from below version 6, which cannot be told from a value | |
-| Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 15 new ones | Double execution by go-redis: [before 9](bugs/redis/go-redis-resends-long-pipeline.md), [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md), and [in an upload of over 3 s](bugs/redis/go-redis-long-upload-resent.md). Three further guards [broke other clients](bugs/redis/lower-case-guard-breaks-other-clients.md) or [caused resends](bugs/redis/go-redis-withheld-replies-cause-resend.md), and were undone. The remaining guard refuses one configuration of ioredis, and [go-redis's `FullDuplex`](bugs/redis/go-redis-full-duplex-refused.md) (regressions). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md). [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md). Slow [scans](bugs/clients/slow-scan-of-several-nodes-times-out.md) and [uploads](bugs/clients/slow-upload-hedges-exceed-timeout.md) on several nodes. | [go-redis in one region behind a slow link](bugs/redis/go-redis-guard-resets-in-one-region.md) (double execution; analysed, with no code) |
+| Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 16 new ones | [The Rust client's `get_many` reports no hold](bugs/clients/get-many-reports-no-hold.md) (its fix gave wrong deadlines, and was undone). Double execution by go-redis: [before 9](bugs/redis/go-redis-resends-long-pipeline.md), [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md), and [in an upload of over 3 s](bugs/redis/go-redis-long-upload-resent.md). Three further guards [broke other clients](bugs/redis/lower-case-guard-breaks-other-clients.md) or [caused resends](bugs/redis/go-redis-withheld-replies-cause-resend.md), and were undone. The remaining guard refuses one configuration of ioredis, and [go-redis's `FullDuplex`](bugs/redis/go-redis-full-duplex-refused.md) (regressions). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md). [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md). Slow [scans](bugs/clients/slow-scan-of-several-nodes-times-out.md) and [uploads](bugs/clients/slow-upload-hedges-exceed-timeout.md) on several nodes. | [go-redis in one region behind a slow link](bugs/redis/go-redis-guard-resets-in-one-region.md) (double execution; analysed, with no code). [A retried release after an overflow](bugs/transactions/retried-release-after-overflow.md), and [a slow mismatch of a hold's UUID](bugs/transactions/hold-mismatch-exceeds-request-timeout.md) (both regressions). An expiry at a counter's limit. |
 | Local reads | All 3 known rows, and 1 new one | | |
 | Security | All 5 known rows, and 2 new ones | | |
 | Watches | Both known causes of skipped versions, 4 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s. [A killed backup delays events by 10 s](bugs/backups/interrupted-backup-delays-watches.md), and [one of many ranges for longer](bugs/backups/rounds-outlast-pause.md). | [A watch of all keys at the peak](bugs/watches/watch-of-all-keys-overloads-gateway.md). [A resumed watch beside a stalled range](bugs/watches/resumed-watch-waits-for-first-range.md). |
-| Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 11 new ones, with [a limit of 512 MiB](bugs/disk-and-memory/small-memory-limit-kills-nodes.md) | | [A needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code |
-| Waits of transactions | The hot keys' backlog, the spreading stall, [sold-out legs](sold-out-chains.md), [a sudden rise](bugs/overload/sudden-rise-fails-bookings.md) and the strict pin; 6 new ones | [Beyond the capacity, failures outlast the load](overload-feedbacks.md) by 1 to 2 s on a quiet machine, and starved nodes stop voting. [Crossed chains through different origins](bugs/transactions/crossed-conditions-block-keys.md). [990 nodes on 180 cores collapse under bookings](where-the-time-goes.md#bookings-through-relays). [Late mass expiries](bugs/expiry/hold-expiries-fail-bookings-or-lag.md). [Backups above 70% of the capacity](bugs/backups/further-pause-releases-all-drains.md) (the fix delayed watches, and was undone). [Fewer conditional transactions on two hot keys](bugs/transactions/lower-chain-throughput.md) (regression). | [Small limits](bugs/transactions/small-limits-void-attempts.md). [Concurrent transactions on one Redis connection](bugs/redis/common-key-serializes-transactions.md). [A split under overload](bugs/overload/split-under-overload-lowers-goodput.md). [A sell-out with slow votes](bugs/transactions/sell-out-with-slow-votes-delays-bookings.md). |
-| Failover of transactions | Cut links, long outages, dead relays and [the stall at a member's return](return-of-a-member.md); 3 new ones | [A node with half of the CPU time that it needs](bugs/slow-members/slow-node-fails-bookings.md). [The large switch fails bookings without spare CPU time](bugs/overload/stall-counts-as-transaction-overload.md). [A member that fails during a closing](bugs/consensus/recovery-names-silent-member.md). | **[Virginia's loss at the peak fails requests in every region](bugs/transactions/region-loss-near-a-hot-legs-capacity.md)**, on 45 machines |
+| Memory and crashes | Copied values, the start's memory, the panic and the exits on a full disk; 11 new ones, with [a limit of 512 MiB](bugs/disk-and-memory/small-memory-limit-kills-nodes.md) | | A default bound above small machines' memory. [A needed node exceeds its bound](bugs/disk-and-memory/returning-node-exceeds-limit.md), and [no room for remnants](bugs/storage/set-aside-log-blocks-rebuild.md): analysed, with no code |
+| Waits of transactions | The hot keys' backlog, the spreading stall, [sold-out legs](sold-out-chains.md), [a sudden rise](bugs/overload/sudden-rise-fails-bookings.md) and the strict pin; 6 new ones | A stall still spreads through dependent transactions. [Beyond the capacity, failures outlast the load](overload-feedbacks.md) by 1 to 2 s on a quiet machine, and starved nodes stop voting. [Crossed chains through different origins](bugs/transactions/crossed-conditions-block-keys.md). [990 nodes on 180 cores collapse under bookings](where-the-time-goes.md#bookings-through-relays). [Late mass expiries](bugs/expiry/hold-expiries-fail-bookings-or-lag.md). [Backups above 70% of the capacity](bugs/backups/further-pause-releases-all-drains.md) (the fix delayed watches, and was undone). [Fewer conditional transactions on two hot keys](bugs/transactions/lower-chain-throughput.md) (regression). | [Small limits](bugs/transactions/small-limits-void-attempts.md). [Concurrent transactions on one Redis connection](bugs/redis/common-key-serializes-transactions.md). [A split under overload](bugs/overload/split-under-overload-lowers-goodput.md). [A sell-out with slow votes](bugs/transactions/sell-out-with-slow-votes-delays-bookings.md). |
+| Failover of transactions | Cut links, long outages, dead relays and [the stall at a member's return](return-of-a-member.md); 3 new ones | [A node with half of the CPU time that it needs](bugs/slow-members/slow-node-fails-bookings.md). [The large switch fails bookings without spare CPU time](bugs/overload/stall-counts-as-transaction-overload.md). [A member that fails during a closing](bugs/consensus/recovery-names-silent-member.md). | **[Virginia's loss at the peak fails requests in every region](bugs/transactions/region-loss-near-a-hot-legs-capacity.md)**, on 45 machines. [A partial partition with relays](bugs/transactions/partial-partition-stalls-relayed-transactions.md). [Stalled keys after a majority's damage](bugs/transactions/coordinator-stalls-keys-after-damage.md). |
 | Damaged logs | A start that refused a mixed image, and [a segment of another log](bugs/storage/segment-of-erased-log.md) | | |
 | Full disks and placement | Deletes that free no space, substitutes' quotas, refused moves, failing targets and a full start; 4 new ones | [A reboot beside a member without room for its delta](bugs/disk-and-memory/left-out-member-stalls-after-reboot.md). [A repair beside an own copy that barely progresses](bugs/placement/slow-own-copy-lets-repair-overfill.md). | Growth from 45 to 50 nodes. [A region's only node](bugs/placement/only-node-of-region-keeps-replicas.md). [A range too large for any target](bugs/placement/large-range-blocks-repair.md). |
 | Starts and addresses | The stop record at a signal, new addresses, a blocked state directory, and unpurged tombstones | | [Three intact nodes serve nothing](bugs/rollbacks/late-report-of-replaced-disk.md). Records from fast clocks keep a node full. |
@@ -28,7 +28,7 @@ Each bug has [an entry](bugs/README.md), with its fix's cost. [The record of the
 | Procedures and reports | Kubernetes, systemd, the rolling restart, false alerts, endpoints, the dashboard, five messages and the documents' contradictions; 2 new ones | [`cluster add` during a rise](bugs/placement/add-below-cluster-version.md) | `ipv4:A,B`, a mistyped `cluster_name`, and salvage's status for whole data |
 | Catch-up and recovery | A slow copy's refusals, a stuck donor, a restarted leader; 2 new ones | [The first attempt of a return over slow links stalls its ranges](bugs/slow-members/return-waits-for-overloaded-channel.md) | A returning majority, [a large rebuild](bugs/slow-members/rebuild-delays-writes.md), [a starved node with many ranges](bugs/overload/slow-node-with-many-ranges-stays-out.md), [switches without spare CPU time](bugs/overload/policy-ignores-cpu-time.md), slow disks and packet loss |
 | Wrong clocks and request IDs | | | All rows of the known issues |
-| The tests' faults | Format 5 is recorded. The known issues' scripts can fail. Three wrong checks of the simulator, and nine weakened tests. | [A fault test that needs its own CPUs](bugs/tests/speed-targets-in-fault-tests.md). [Other weaker tests](review-of-first-fixes-0.5.0.md#of-the-last-fixes). | Two lost seeds; the simulator's bounds on late holds, missing results and salvage's exempt keys |
+| The tests' faults | Format 5 is recorded. The known issues' scripts can fail. Three wrong checks of the simulator, a panic of the history checker, and nine weakened tests. | [A fault test that needs its own CPUs](bugs/tests/speed-targets-in-fault-tests.md). [Other weaker tests](review-of-first-fixes-0.5.0.md#of-the-last-fixes). | Two lost seeds; the simulator's bounds on late holds, missing results and salvage's exempt keys |
 
 [Where the time goes](where-the-time-goes.md) has the speed targets since 0.4.0, each with its measurement, and the limits at full size.
 
@@ -215,6 +215,7 @@ Each bug has [an entry](bugs/README.md), with its fix's cost. [The record of the
 - [Earlier measurements of the cost of the fixes in 0.3.0](cost-of-fixes.md)
 - [The measurements of release 0.4.0](measurements-0.4.0.md)
 - [The measurements of release 0.5.0](measurements-0.5.0.md)
+- [The promise check before 0.5.0](promise-check-0.5.0.md)
 - [The three failures at scale, with default settings](three-failures-at-scale.md)
 - [300 nodes with Redis clients and transactions](redis-clients-on-300-nodes.md)
 - [A return without spare CPU time](return-without-spare-cpu.md)

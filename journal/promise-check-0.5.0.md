@@ -4,6 +4,8 @@ This is an independent test, by a model, of commit `c04647d1`. It recorded what 
 
 **The five promises of the brief held in all 71 recorded rounds. Two promises of the manual about deadlines are broken under forward clock steps, and neither was a known issue.** With relays, a partial partition of a minority also stalls transactions, which was not known either.
 
+Since this test, [the early expiry was partly fixed](bugs/expiry/step-while-majority-is-down.md), and [a second read was removed from `get_many`](bugs/clients/get-many-reports-wrong-hold-deadline.md). The known issues now list its three finds, and the spreading block, the expiry at a counter's limit and the default memory bound. The statements that disagreed are corrected.
+
 ## Violations
 
 | Violation | Known issue | Release 0.4.0 |

@@ -92,7 +92,7 @@ fn stalled_key_does_not_block_the_other_keys_of_later_transactions() {
 
 /// A known issue: these transactions enter the queue of `LEG` before its outcome is overdue.
 #[test]
-#[should_panic(expected = "latency_ms")]
+#[should_panic(expected = "no result")]
 fn stalled_key_does_not_block_the_other_keys_of_transactions_right_after_its_stall() {
     assert_stall_blocks_no_other_key(100);
 }
