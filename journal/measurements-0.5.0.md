@@ -80,7 +80,28 @@ The multi-leg opening's bookings alone had a p50/p99 of 254/325, 254/334 and 259
 By the medians, the single-key opening takes 9% fewer cores, and the multi-leg opening 17% fewer. The single-key p99 of the two builds overlap.
 The costs that show here: the opening's read p50 is 3 ms higher. In the large switch, the single-key write p99 is 84 to 204 ms higher in each round, the read p99 179 to 227 ms, and the bookings' p50 15 to 18 ms.
 
+## Series 4: the final product code against the baseline, `d159a88`
+
+The final product code is `c04647d1` here. Later commits changed the client, the deadline clock and the expiry confirmations, and are not in this series.
+Both builds have 16 code generation units, and the baseline has its default reads, under leases. No request failed.
+A run took 36.5, 36.2 and 36.6 s for the final product code, and 34.7, 34.4 and 34.4 s for the baseline. Withheld: 1.16, 0.35 and 0.35 for the final product code; 0.62, 1.79 and 0.95 for the baseline.
+
+    scripts/benchmark delmora-day --phases day,opening --time-scale 0.12 --workers-per-region 2 --max-keys 1000000
+
+| Phase | Build | Write | Read | Cores | Lag | Switches | Largest node's MiB |
+|---|---|---|---|---|---|---|---|
+| Day, as the warm-up | Final | 200/234/239, 203/405/474, 201/303/421 | 196/226/235, 197/391/464, 196/257/400 | 11.5, 11.4, 10.7 | 9, 15, 9 | 355, 821, 699 | 189, 191, 191 |
+| | Baseline | 219/547/578, 225/528/562, 225/536/579 | 201/587/623, 201/563/603, 201/578/627 | 17.6, 17.0, 17.1 | 3 | 667, 557, 655 | 150, 124, 125 |
+| The single-key opening | Final | 202/239/269, 201/237/251, 202/241/287 | 197/230/264, 197/229/247, 197/232/281 | 12.5, 11.8, 11.9 | 3, 4, 3 | 0 | 201, 207, 206 |
+| | Baseline | 217/445/668, 219/474/729, 218/457/724 | 206/431/793, 209/482/867, 207/481/921 | 20.2, 19.9, 20.0 | 4, 5, 4 | 684, 704, 671 | 144, 139, 146 |
+
+By the medians, the opening has a 48% lower write p99 and a 52% lower read p99, and takes 40% fewer cores.
+The write p99 of its median second is only 20% lower: 236, 236 and 238, against 291, 294 and 294. The baseline switches protocols during the opening.
+The costs that show here: the largest node has 43% more resident memory in the opening, and the load of the keys takes 6 s, against 4 to 5 s.
+
+docs/performance.md has these runs for the baseline's peak. For 0.5.0 it keeps those of series 3, which have the higher write latency and more cores.
+
 ## Not measured
 
-The time ran out before a series against the baseline, `d159a88`. Its figures remain those of [0.4.0's series 4](measurements-0.4.0.md), from another machine.
+The baseline's night was not measured again. Its figures remain those of [0.4.0's series 4](measurements-0.4.0.md), from another machine.
 The bytes between regions, the mass expiry, the feed, the backup, rates above the peak on one machine and the other stores were not measured again.
