@@ -586,6 +586,7 @@ A state "at 0.3.0" has not been updated since that release;
 | Class | Bug | State |
 |---|---|---|
 | A | [A release that would overflow its counter was answered as applied](transactions/release-drops-units-at-overflow.md) | Fixed for a release; an expiry skips that counter |
+| A | [A retry of a failed hold names another failure once its ID has expired](transactions/expired-retry-names-another-failure.md) | Open |
 | A | [The retry of a sold-out hold said that its key was present](transactions/hold-retry-reports-present-key.md) | Fixed |
 | B | [A burst made two hot keys unavailable long after its end](transactions/hot-key-backlog-outlasts-burst.md) | Fixed after 0.4.0 |
 | B | [A stalled key admitted reads of several keys](transactions/reads-join-stalled-queue.md) | Fixed after 0.4.0 |
