@@ -14,7 +14,7 @@ Each bug has [an entry](bugs/README.md), with its fix's cost. [The record of the
 | Deadlines | The 5 known rows, apart from the cases beside them; 21 new ones | **Early expiry after [a step while most nodes are down](bugs/expiry/step-while-majority-is-down.md)**, if they restart together or reach no survivor. Wrong remaining times, each with a suspension: [right after it](bugs/expiry/condition-compares-early-deadline.md), [with a step during it](bugs/expiry/suspension-after-step-gives-wrong-time.md), and [beside a node that missed a step](bugs/expiry/missed-step-applied-to-later-keys.md) (regression). Late expiry: [a copy within 3 s of a restart](bugs/expiry/restart-extends-copied-duration.md), [a write just before a step](bugs/expiry/step-after-write-expires-late.md), and [some reverted backward steps](bugs/expiry/reverted-backward-step-delays-expiry.md) (both regressions). Refusals: [the first deadline needs half of the nodes](bugs/expiry/first-deadline-needs-half-of-nodes.md), and [a reboot after a step or suspension](bugs/expiry/reboot-after-suspension-refuses-reads.md) (both regressions). | [A suspension before a reverted step extends a deadline](bugs/expiry/suspension-extends-deadline-after-revert.md) (wrong answer; regression). Late expiry after a [backward step](bugs/expiry/lock-outlives-clock-correction.md) (regression; analysed, with no code) |
 | Scripts and `MULTI` | All 6 known ones, and 3 new ones | [A failed `WATCH` of redis-py 4](bugs/redis/failed-watch-aborts-later-transaction.md) | |
 | Scripts under `ONCE` | All 7 known ones, and 4 new ones, with [`EXECABORT` under differing settings](bugs/redis/resent-exec-gets-execabort.md) | A `TTL`'s bytes in records from below version 6, which cannot be told from a value | |
-| Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 16 new ones | [The Rust client's `get_many` reports no hold](bugs/clients/get-many-reports-no-hold.md) (its fix gave wrong deadlines, and was undone). Double execution by go-redis: [before 9](bugs/redis/go-redis-resends-long-pipeline.md), [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md), and [in an upload of over 3 s](bugs/redis/go-redis-long-upload-resent.md). Three further guards [broke other clients](bugs/redis/lower-case-guard-breaks-other-clients.md) or [caused resends](bugs/redis/go-redis-withheld-replies-cause-resend.md), and were undone. The remaining guard refuses one configuration of ioredis, and [go-redis's `FullDuplex`](bugs/redis/go-redis-full-duplex-refused.md) (regressions). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md). [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md). Slow [scans](bugs/clients/slow-scan-of-several-nodes-times-out.md) and [uploads](bugs/clients/slow-upload-hedges-exceed-timeout.md) on several nodes. | [go-redis in one region behind a slow link](bugs/redis/go-redis-guard-resets-in-one-region.md) (double execution; analysed, with no code). [A retried release after an overflow](bugs/transactions/retried-release-after-overflow.md), and [a slow mismatch of a hold's UUID](bugs/transactions/hold-mismatch-exceeds-request-timeout.md) (both regressions). An expiry at a counter's limit. |
+| Clients and operators' checks | Python, `can-stop`, `confirm-disks` and a release's overflow; 16 new ones | [The Rust client's `get_many` reports no hold](bugs/clients/get-many-reports-no-hold.md) (its fix gave wrong deadlines, and was undone). Double execution by go-redis: [before 9](bugs/redis/go-redis-resends-long-pipeline.md), [after a pause](bugs/redis/go-redis-guard-affects-other-libraries.md), and [in an upload of over 3 s](bugs/redis/go-redis-long-upload-resent.md). Three further guards [broke other clients](bugs/redis/lower-case-guard-breaks-other-clients.md) or [caused resends](bugs/redis/go-redis-withheld-replies-cause-resend.md), and were undone. The remaining guard refuses one configuration of ioredis, and [go-redis's `FullDuplex`](bugs/redis/go-redis-full-duplex-refused.md) (regressions). [An expired ID beside slow peers](bugs/request-ids/unknown-write-has-expired-id.md). [Two releases with one ID](bugs/transactions/release-id-collides-on-leg.md). Slow [scans](bugs/clients/slow-scan-of-several-nodes-times-out.md) and [uploads](bugs/clients/slow-upload-hedges-exceed-timeout.md) on several nodes. | [go-redis in one region behind a slow link](bugs/redis/go-redis-guard-resets-in-one-region.md) (double execution; analysed, with no code). [A retried release after an overflow](bugs/transactions/retried-release-after-overflow.md), and [a slow mismatch of a hold's UUID](bugs/transactions/hold-mismatch-exceeds-request-timeout.md) (both regressions). An expiry at a counter's limit. [A late retry of a failed hold names another failure](bugs/transactions/expired-retry-names-another-failure.md) (wrong answer). |
 | Local reads | All 3 known rows, and 1 new one | | |
 | Security | All 5 known rows, and 2 new ones | | |
 | Watches | Both known causes of skipped versions, 4 new ones, and the known stalls and false expiries of cursors | Stalled watches delay a large response by 3 s. [A killed backup delays events by 10 s](bugs/backups/interrupted-backup-delays-watches.md), and [one of many ranges for longer](bugs/backups/rounds-outlast-pause.md). | [A watch of all keys at the peak](bugs/watches/watch-of-all-keys-overloads-gateway.md). [A resumed watch beside a stalled range](bugs/watches/resumed-watch-waits-for-first-range.md). |

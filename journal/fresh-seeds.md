@@ -75,6 +75,7 @@ The failures were traced from the code and the traces alone, without a changed b
 | 70003384 of `transaction-faults` | Liveness | With `max_pending_bytes` 32,194 and values of 8,000 bytes, a backlog of retries outlasts the limit of 60 s. About four requests per second finish until the end, and the others are refused as overloaded. The history is serializable. | [A known issue](bugs/transactions/small-limits-void-attempts.md) |
 | 70001870 of `transaction-upgrade` | Liveness | `check_watchers` reads version 19 of a key at 34.2 s, around its deadline. The watcher gets the deletion, version 20, at 34.3 s. The check then waits for the watcher to equal that one read. | Wrong check |
 | 70002063 of `transaction-upgrade` | History | [A retry of a failed hold names another failure](bugs/transactions/expired-retry-names-another-failure.md) just after its ID has expired. | New product bug, a wrong answer |
+| 70002590 of `watches` | History | Two holds expire about 4.5 s after their creation's answer, where the check allows 3 s after the deadline. Its bound appears as a release that ends at 9.47 s, so the report reads like a stale read. The reads of the one key that was traced have versions 3 and then 4, and no watcher has 4 before 11.17 s. Both ranges start a recovery at 5.7 s, under delayed links, and refuse reads until about 10.4 s. | A late expiry. It resembles [a known issue](bugs/consensus/recovery-names-silent-member.md). |
 
 **The missing record of 70003419.** Its ID expires at second 1,800,000,002, and all copies of the last two snapshots have the horizon 1,800,000,003. The earlier copy, from node 6, has removed its records up to that horizon.
 The later one, from node 7, still has the record, because each replica removes expired records at its own time. The record's stamp is older than the delta, so `check_delta` finds it in neither. That check should ignore expired records.

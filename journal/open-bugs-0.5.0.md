@@ -1,6 +1,6 @@
 # The open bugs of 0.5.0, and their tests
 
-The table follows the rows of [the known issues](../docs/known-issues.md). Of these 117 rows, 106 have a test that is expected to fail.
+The table follows the rows of [the known issues](../docs/known-issues.md). Of these 117 rows, 108 have a test that is expected to fail.
 A plain name is a Rust test with `should_panic`, a name that starts with `test_` is a Python test with `xfail`, and a path is a script in `tests/known_issues`.
 **None** means that no such test was written. Most of those scripts run only in `.ci/extended`. Where a row has several triggers, its tests may cover only some. [The index of bugs](bugs/README.md) has the causes.
 
@@ -20,7 +20,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | The Rust client's `get_many` of a hold | `get_many_reports_a_hold` |
 | `get_many` of a hold below version 6 | `get_many_at_version_5_reports_a_hold` |
 | A resolve of a script from below version 6 | `resolve_omits_the_encoded_lifetime_in_a_record_of_version_5` |
-| A retry of a failed hold after its ID's expiry | **None**. [Seed 70002063 of `transaction-upgrade`](bugs/transactions/expired-retry-names-another-failure.md) fails. |
+| A retry of a failed hold after its ID's expiry | `retry_of_a_failed_hold_with_an_expired_id_names_no_other_failure`, a seed's replay |
 | A backup, cursor or directory from below version 6 | `series_of_version_5_refuses_a_renamed_copy`, `cursor_of_version_5_expires_at_a_return_to_disk_snapshots` |
 | An interrupted restore below version 6 | `unfinished_restore_into_version_5_gives_no_backup` |
 | Partial transactions in a salvage | `default_salvage_of_different_moments_has_whole_transactions`, `rollback_finds_a_whole_state_after_a_checkpoint` |
@@ -51,7 +51,7 @@ A plain name is a Rust test with `should_panic`, a name that starts with `test_`
 | A block that spreads through dependent transactions | `stalled_key_does_not_block_the_other_keys_of_transactions_right_after_its_stall` |
 | An expiry at a counter's limit | `expired_hold_keeps_the_units_that_would_overflow` |
 | An overdue hold beside a stalled leg | `overdue_hold_returns_the_unit_of_an_available_leg_beside_a_stalled_one` |
-| Stalled keys after a majority's damage | **None**. [Seed 70003612 of `transactions`](bugs/transactions/coordinator-stalls-keys-after-damage.md) fails. |
+| Stalled keys after a majority's damage | `no_key_stays_stalled_after_the_damage_of_a_majority`, a seed's replay |
 | Two releases with one ID | `two_holds_on_one_counter_are_released_with_one_request_id` |
 | [A retried release after an overflow](bugs/transactions/retried-release-after-overflow.md) | `retried_release_gets_overflow_after_the_hold_has_ended` |
 | A retry after a hold's UUID in mixed case | `confirmation_with_a_uuid_in_mixed_case_is_retried_in_lower_case` |

@@ -57,6 +57,25 @@ fn first_seeds_of_each_family_pass() {
     }
 }
 
+fn assert_seed_passes(family: Family, seed: u64) {
+    let report = run_scenario(Scenario::from_family(family, seed), false);
+    assert_eq!(report.failure, None, "seed {seed} of {family:?}");
+}
+
+/// A known issue. A change to the code can give the seed another run, so a pass does not prove a fix.
+#[test]
+#[should_panic(expected = "a duplicate did not get the original result")]
+fn retry_of_a_failed_hold_with_an_expired_id_names_no_other_failure() {
+    assert_seed_passes(Family::TransactionUpgrade, 70_002_063);
+}
+
+/// A known issue. A change to the code can give the seed another run, so a pass does not prove a fix.
+#[test]
+#[should_panic(expected = "has no result")]
+fn no_key_stays_stalled_after_the_damage_of_a_majority() {
+    assert_seed_passes(Family::Transactions, 70_003_612);
+}
+
 #[test]
 fn nodes_under_memory_pressure_stay_within_their_bound() {
     let mut counters = Counters::default();

@@ -18,4 +18,4 @@ and only the coordinator could log the outcome. That does not explain why node 5
 
 - Class: B
 - State: Open
-- Test: none. `cargo run --profile simulation -p epochkv-simulator -- --family transactions --seed 70003612` fails.
+- Test: the expected failure `no_key_stays_stalled_after_the_damage_of_a_majority`, which replays that seed

@@ -14,4 +14,4 @@ so `convert_transaction_result` names the first failure that remains. Probably l
 
 - Class: A
 - State: Open
-- Test: none. `cargo run --profile simulation -p epochkv-simulator -- --family transaction-upgrade --seed 70002063` fails.
+- Test: the expected failure `retry_of_a_failed_hold_with_an_expired_id_names_no_other_failure`, which replays that seed
