@@ -174,6 +174,7 @@ Leads:
 | The case of a hold's UUID, holds in `get_many`, the message limit, and the optional rollback | 1,220 holds with 2,740 reused IDs, through faults and two upgrades; ten default salvages equal to the earlier ones | 3 | 3, so the Rust client's second read was undone |
 | A missed step, the health check, ambiguous keys of a salvage, and the minimum memory | About 80 rounds of clocks; 36 salvages; two upgrades | 1 | 1, in part |
 | [All promises](promise-check-0.5.0.md) | 71 recorded rounds with 1.13 million requests | 3, one of them the same | 1 further |
+| A peer's pending step, and the removal of `get_many`'s second read | 51 runs of clocks; 40 reads of changing holds | 0 | 0 |
 
 | Test | Verdict | Since then |
 |---|---|---|
@@ -186,7 +187,9 @@ Leads:
 | `switches_sustain_overload.py`, replaced by a simulator script | A tighter limit, but 20 simulated ranges instead of 4,000 real ones, and another mechanism | Open. [The script's control was overloaded itself](bugs/tests/control-of-switches-was-overloaded.md). |
 | `salvage_of_directories_from_different_moments_is_incomplete` | Weaker: its text also matched the rollback's message | Restored |
 | The tests of uncorrected deadlines | Weaker: only one case asserted that no correction helped | All do, for both kinds of pause |
-| The rollback's property test | Weaker: it skipped every request after a void attempt | It skips only those that depend on one |
+| The rollback's property test | Weaker: it skipped every request after a void attempt | It skips only those that depend on one; checked |
+| `get_many_reports_a_hold` | An expected failure again, since its fix was undone | |
+| The history checker's release with an overflow | As strict | |
 | `salvage_has_the_acknowledged_transactions_that_were_still_queued` | Weaker by design: status 0 needs `--latest-directories`, and nothing limits needless ambiguous keys | Unchanged |
 | `slow_scan_times_out.py` | It has one replica, so the fixed scan of three replicas has no test | Open |
 | `check_keys` of the clock's schedules | Accepts a refusal by all nodes for a key without a true time | Unchanged, by design |

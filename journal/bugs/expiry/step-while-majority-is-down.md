@@ -21,6 +21,14 @@ The script also showed that a member without an answer of its own sent the query
 
 **Still open.** The survivor detects the step only once it has read half of the clocks. A majority that restarts within about one probe interval can confirm an expiry before its next probe, and so can one that reaches no survivor.
 
+An independent test of the fix, by a model, counted the runs with an early expiry. `PTTL` could also briefly be too low by the step. The new refusals ended within 6.2 s.
+
+| Restarts | Before | After |
+|---|---|---|
+| 0.5 to 1.5 s apart | 8 of 8 | 1 of 21, at 0.5 s |
+| Simultaneous | 2 of 3 | 3 of 5 |
+| The survivor is killed 1 s after them | 2 of 2 | 2 of 2 |
+
 ## Record
 
 - Class: A
