@@ -97,7 +97,7 @@ a stalled node in `operations`, the demo's opening, a Python endpoint search, an
 | Commit | Run | Result |
 |---|---|---|
 | `700165aa` | The mutants of `.ci/extended`, at the lowest priority beside other work | 59 of the model check, 79 of the simulator's 262 and 37 of the store's were caught, and none survived. The rest did not run, for lack of CPU time. |
-| `aab84008` | `.ci/run`, at a load average of 400 to 700 | One mutant's search text was outdated, and is corrected. The rebuild of 20,000 ranges exceeded 180 s. The split into 50,000 ranges and the seeds were stopped. |
-| `c04647d1` | `.ci/run`, at a load average of about 550 | 33 of 34 stages passed. 9 of 2,826 requests failed in the rebuild of 20,000 ranges. That test then passed twice alone, in 23 s. |
+| `ddd29af8` | `.ci/run`, at a load average of 400 to 700 | One mutant's search text was outdated, and is corrected. The rebuild of 20,000 ranges exceeded 180 s. The split into 50,000 ranges and the seeds were stopped. |
+| `085a3540` | `.ci/run`, at a load average of about 550 | 33 of 34 stages passed. 9 of 2,826 requests failed in the rebuild of 20,000 ranges. That test then passed twice alone, in 23 s. |
 
 Both failures of that test fit [a starved node with many ranges](bugs/overload/slow-node-with-many-ranges-stays-out.md), but neither was traced.

@@ -82,7 +82,7 @@ The costs that show here: the opening's read p50 is 3 ms higher. In the large sw
 
 ## Series 4: the final product code against the baseline, `d159a88`
 
-The final product code is `c04647d1` here. Later commits changed the client, the deadline clock and the expiry confirmations, and are not in this series.
+The final product code is `085a3540` here. Later commits changed the client, the deadline clock and the expiry confirmations, and are not in this series.
 Both builds have 16 code generation units, and the baseline has its default reads, under leases. No request failed.
 A run took 36.5, 36.2 and 36.6 s for the final product code, and 34.7, 34.4 and 34.4 s for the baseline. Withheld: 1.16, 0.35 and 0.35 for the final product code; 0.62, 1.79 and 0.95 for the baseline.
 

@@ -1,6 +1,6 @@
 # The promise check before 0.5.0
 
-This is an independent test, by a model, of commit `c04647d1`. It recorded what clients sent and got on unchanged processes under faults, and checked the record with a checker that shares no code with the product.
+This is an independent test, by a model, of commit `085a3540`. It recorded what clients sent and got on unchanged processes under faults, and checked the record with a checker that shares no code with the product.
 
 **The five promises of the brief held in all 71 recorded rounds. Two promises of the manual about deadlines are broken under forward clock steps, and neither was a known issue.** With relays, a partial partition of a minority also stalls transactions, which was not known either.
 

@@ -19,7 +19,7 @@ leaves the checksum above 0, and the salvage is then reported as before.
 
 ## Why it is off by default
 
-Commit 77cd7384 made the rollback the default. An independent test of salvage, by a model, then ran the main use of the command: a range loses two disks, its survivor lags, and the other ranges serve until the operator stops them.
+Commit 44cb95fd made the rollback the default. An independent test of salvage, by a model, then ran the main use of the command: a range loses two disks, its survivor lags, and the other ranges serve until the operator stops them.
 [The rollback discarded the writes of intact ranges](bugs/salvage/salvage-rollback-discards-intact-ranges.md). With about 15 s between the loss and the stop, on 9 nodes with 3 replicas and 15 with 5:
 
 | Acknowledged writes | 544 | 537 | 958 | 717 | 870 | 915 |
@@ -37,7 +37,7 @@ The report counts the reverted keys. It does not count the discarded writes, bec
 
 ## Results
 
-These are of commit 77cd7384, and were not measured again after [attempts without an effect stopped cutting keys](bugs/salvage/salvage-rollback-discards-behind-void-attempt.md).
+These are of commit 44cb95fd, and were not measured again after [attempts without an effect stopped cutting keys](bugs/salvage/salvage-rollback-discards-behind-void-attempt.md).
 Real processes ran four clients with bookings and bounded transfers on eight ranges, and each node was paused and copied in turn. Both executables salvaged the same copies, and the results were restored.
 The accounts must add up to 80. No booking that was acknowledged before the first copy was lost. The machine was shared, so the times are rough.
 

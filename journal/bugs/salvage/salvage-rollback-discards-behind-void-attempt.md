@@ -1,6 +1,6 @@
 # A salvage's rollback discards writes behind an attempt that had no effect
 
-**Found by** an independent test of salvage, by a model. It is a regression of commit 77cd7384, which no release has.
+**Found by** an independent test of salvage, by a model. It is a regression of commit 44cb95fd, which no release has.
 
 **Symptom.** An attempt was queued on one key, and its other key never admitted it. An unrelated partial transaction started the rollback, which discarded 501 writes behind that attempt. They were acknowledged 10 s before the first copy.
 

@@ -1,6 +1,6 @@
 # After a lost majority, a salvage discards acknowledged writes of intact ranges
 
-**Found by** an independent test of salvage, by a model. It is a regression of commit 77cd7384, which no release has.
+**Found by** an independent test of salvage, by a model. It is a regression of commit 44cb95fd, which no release has.
 
 **Symptom.** A range lost two of three disks, and its survivor lacked one transaction. The transaction's other key, in an intact range, then got 1,000 acknowledged additions. The salvage had 1 there instead of 1,002.
 
