@@ -62,6 +62,18 @@ With fat LTO, a seed takes 0.10 s in `slow-opening`, 0.11 s in `local-reads`, 0.
 ## 100,000 seeds on the code of 0.5.0
 
 The seeds start at 70,000,000. `cargo run --profile simulation -p epochkv-simulator -- --family FAMILY --seed SEED --trace` replays one.
+**Eleven of the 100,000 failed.** None shows lost data or a double execution.
+
+| Families | Seeds each | Code | Failed |
+|---|---|---|---|
+| `transactions`, `holds`, `transaction-faults`, `transaction-upgrade`, `watches` | 5,000 | `085a3540` | 3, 4, 1, 2, 1 |
+| `transaction-recovery`, `transaction-order`, `capacity` | 5,000 | `085a3540` | 0 |
+| `local-read-transactions`, `local-read-faults` | 5,000 | Final | 0 |
+| `local-reads`; `slow-opening` | 20,000; 19,000 | Final | 0 |
+| The other eleven | 1,000 | Final | 0 |
+
+So 40,000 seeds precede the last change of the node, [a peer's pending clock step](bugs/expiry/step-while-majority-is-down.md), and the checker's fix. The counts favor the two cheapest families.
+
 The failures were traced from the code and the traces alone, without a changed build. Only the checker's panic is fixed, and no other check was changed.
 
 | Seed | Failure | Finding | Verdict |
